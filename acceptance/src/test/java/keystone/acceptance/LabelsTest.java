@@ -91,12 +91,12 @@ class LabelsTest {
         Session session = ana.session()) {
       assertThat(session.run("MATCH (c:Client:Mule) SET c:Vip").consume().counters().labelsAdded())
           .isEqualTo(2);
+      assertThat(session.run("MATCH (m:Mule&!Client) RETURN m").list()).isEmpty();
       for (String forbidden :
           List.of(
               "MATCH (c:Client) SET c:Mule",
               "MATCH (c:Client) REMOVE c:Mule",
-              "CREATE (:Client:Mule {id: 7})",
-              "MATCH (m:Mule) RETURN m")) {
+              "CREATE (:Client:Mule {id: 7})")) {
         assertThatThrownBy(() -> session.run(forbidden).consume())
             .as(forbidden)
             .hasMessageContaining("may not");

@@ -67,17 +67,21 @@ class SignInTest {
   }
 
   @Test
-  void aQueryThatCouldTouchTooMuchIsRefusedAndNotTrimmed() {
+  void aQueryFindsOnlyWhatItsUserMaySee() {
     user("set", "analyst", "--password", "--labels", "Account", "--types", "PAID").succeeded();
     assertThat(outcome("analyst", "MATCH (:Account {id: 1})-[:PAID]->(b:Account) RETURN b.id"))
         .isEqualTo("[2]");
     assertThat(
             Stream.of(
-                    "MATCH (:Account {id: 1})-[:PAID]->(b) RETURN b",
+                    "MATCH (:Account {id: 1})-[:PAID]->(b:!Account) RETURN count(b)",
                     "MATCH (:Account {id: 1})-[:PAID]->(b:Secret) RETURN count(*)",
-                    "MATCH (:Account {id: 1})-[e]->(:Account) RETURN e",
+                    "MATCH (:Account {id: 1})-[e:!PAID]->(:Account) RETURN count(e)",
                     "MATCH (a:Account {id: 1}) RETURN COUNT { (a)-[:OWES]->() }",
-                    "MATCH (n) RETURN count(n)",
+                    "MATCH (n:!Account) RETURN count(n)")
+                .map(query -> outcome("analyst", query)))
+        .containsOnly("[0]");
+    assertThat(
+            Stream.of(
                     "CREATE (:Account {id: 3})",
                     "CREATE INDEX FOR (a:Account) ON (a.risk)",
                     "CALL keystone.setUser('analyst', {role: 'admin'})",

@@ -117,10 +117,10 @@ class UniqueTest {
                     .execute()
                     .records())
             .hasSize(1);
+        assertThat(bo.executableQuery("MATCH (c:Card {number: 8}) RETURN 1").execute().records())
+            .isEmpty();
         for (String probe :
             List.of(
-                "MATCH (c:Card {number: 8}) RETURN 1",
-                "MATCH (c:Card {number: -1}) RETURN 1",
                 "CREATE (:Card {number: 8})",
                 "CREATE (:Card {number: -1})",
                 "CALL keystone.checkConstraint('cards')")) {

@@ -213,7 +213,7 @@ final class SessionTest {
   @Test
   void aTeamsNamesAreCountedAgainstItsOwnQuota() {
     for (String name : List.of("a", "b")) {
-      User user = new User(name, name, "", User.Role.ADMIN, null, null);
+      User user = new User(name, name, "", List.of("admin"));
       submit(writer, new SessionCommand.ReplaceUser(name, null, user)).orThrow();
     }
     Team seen = read(writer).image().catalog().teams().getFirst();

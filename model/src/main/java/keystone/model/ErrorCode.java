@@ -32,6 +32,7 @@ public enum ErrorCode {
   UNAUTHORIZED("Neo.ClientError.Security.Unauthorized"),
   SIGN_IN_EXPIRED("Neo.ClientError.Security.AuthorizationExpired"),
   FORBIDDEN("Neo.ClientError.Security.Forbidden"),
+  PASSWORD_EXPIRED("Neo.ClientError.Security.CredentialsExpired"),
   INVALID_REQUEST("Neo.ClientError.Request.Invalid"),
   TIMED_OUT("Neo.ClientError.Transaction.TransactionTimedOutClientConfiguration"),
   TERMINATED("Neo.ClientError.Transaction.Terminated"),
@@ -75,7 +76,7 @@ public enum ErrorCode {
       case INDEX_NOT_FOUND -> GqlStatus.NO_SUCH_INDEX;
       case MIXED_TRANSACTION -> GqlStatus.MIXED_STATEMENTS;
       case NOT_AUTO_COMMIT -> GqlStatus.NEEDS_AUTO_COMMIT;
-      case UNAUTHORIZED, SIGN_IN_EXPIRED, FORBIDDEN -> GqlStatus.ACCESS_DENIED;
+      case UNAUTHORIZED, SIGN_IN_EXPIRED, FORBIDDEN, PASSWORD_EXPIRED -> GqlStatus.ACCESS_DENIED;
       case INVALID_REQUEST -> GqlStatus.PROTOCOL_ERROR;
       case TIMED_OUT, TERMINATED -> GqlStatus.TERMINATED;
       case CONFLICT -> GqlStatus.ROLLED_BACK;

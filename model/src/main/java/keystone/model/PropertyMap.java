@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable properties, sorted by token. A whole row holds no nulls; in a patch, a null removes the
  * property.
  */
-public final class PropertyMap {
+public sealed class PropertyMap {
   public static final PropertyMap EMPTY = new PropertyMap(new int[0], new Object[0]);
 
   private final int[] keys;
@@ -111,6 +111,55 @@ public final class PropertyMap {
   /** This row after a patch. */
   public PropertyMap patched(PropertyMap patch) {
     return merge(patch, false);
+  }
+
+  /** The entries whose keys pass. */
+  public PropertyMap only(IntPredicate kept) {
+    int[] keptKeys = new int[keys.length];
+    @Nullable Object[] keptValues = new Object[keys.length];
+    int count = 0;
+    for (int i = 0; i < keys.length; i++) {
+      if (kept.test(keys[i])) {
+        keptKeys[count] = keys[i];
+        keptValues[count++] = values[i];
+      }
+    }
+    return count == keys.length
+        ? this
+        : new PropertyMap(Arrays.copyOf(keptKeys, count), Arrays.copyOf(keptValues, count));
+  }
+
+  /** This row as a user sees it who may read only some properties. */
+  public PropertyMap redacted(IntPredicate readable) {
+    PropertyMap shown = only(readable);
+    return shown.size() == size() ? this : new Redacted(shown, this);
+  }
+
+  /**
+   * The row with what {@link #redacted} left out. It is for storing the row again and for checking
+   * constraints, and must not reach the user.
+   */
+  public PropertyMap unredacted() {
+    return this;
+  }
+
+  private static final class Redacted extends PropertyMap {
+    private final PropertyMap whole;
+
+    Redacted(PropertyMap shown, PropertyMap whole) {
+      super(shown.keys, shown.values);
+      this.whole = whole;
+    }
+
+    @Override
+    public PropertyMap patched(PropertyMap patch) {
+      return new Redacted(super.patched(patch), whole.patched(patch));
+    }
+
+    @Override
+    public PropertyMap unredacted() {
+      return whole;
+    }
   }
 
   private PropertyMap merge(PropertyMap patch, boolean keepNulls) {

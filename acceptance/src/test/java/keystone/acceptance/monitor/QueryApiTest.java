@@ -126,14 +126,14 @@ final class QueryApiTest {
         ROOT);
     String limited = Http.basic("bo", PASSWORD);
     assertThat(first(run("UNWIND ['Open'] AS l MATCH (n:$(l)) RETURN count(n)", limited))).isOne();
-    for (String refused :
+    for (String hidden :
         List.of(
-            "MATCH (n:$(l)) RETURN n",
-            "CREATE (:$(l))",
-            "MERGE (:$(l))",
-            "MATCH (n:Open) SET n:$(l)",
-            "CALL apoc.meta.data() YIELD property RETURN property",
-            "CALL apoc.meta.stats() YIELD labels RETURN labels")) {
+            "MATCH (n:$(l)) RETURN count(n)",
+            "CALL apoc.meta.data() YIELD label WHERE label = l RETURN count(*)",
+            "CALL apoc.meta.stats() YIELD labels RETURN coalesce(labels[l], 0)")) {
+      assertThat(first(run("UNWIND ['Secret'] AS l " + hidden, limited))).as(hidden).isZero();
+    }
+    for (String refused : List.of("CREATE (:$(l))", "MERGE (:$(l))", "MATCH (n:Open) SET n:$(l)")) {
       assertThat(run("UNWIND ['Secret'] AS l " + refused, limited).status())
           .as(refused)
           .isEqualTo(403);

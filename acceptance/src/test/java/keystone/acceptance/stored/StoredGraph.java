@@ -1,7 +1,6 @@
 package keystone.acceptance.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -19,7 +18,6 @@ import org.neo4j.driver.Session;
 import org.neo4j.driver.TransactionConfig;
 import org.neo4j.driver.Value;
 import org.neo4j.driver.Values;
-import org.neo4j.driver.exceptions.Neo4jException;
 
 /**
  * What the stored cluster holds: how it is written, and how to tell that it is all there. It is
@@ -156,9 +154,8 @@ final class StoredGraph implements AutoCloseable {
     try (Driver reader = signIn("reader" + round)) {
       assertThat(reader.executableQuery("MATCH (s:Sample) RETURN s").execute().records())
           .isNotEmpty();
-      assertThatThrownBy(() -> reader.executableQuery("MATCH (a:Account) RETURN a").execute())
-          .isInstanceOfSatisfying(
-              Neo4jException.class, refusal -> assertThat(refusal.code()).endsWith("Forbidden"));
+      assertThat(reader.executableQuery("MATCH (a:Account) RETURN a").execute().records())
+          .isEmpty();
     }
   }
 

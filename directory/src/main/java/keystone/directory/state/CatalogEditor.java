@@ -46,6 +46,7 @@ final class CatalogEditor {
   private final List<Team> teams;
   private long idSecret;
   private Feed feed;
+  private Accounts accounts;
   private boolean addedRule;
 
   CatalogEditor(Catalog old, long version) {
@@ -64,6 +65,7 @@ final class CatalogEditor {
     teams = new ArrayList<>(old.teams());
     idSecret = old.idSecret();
     feed = old.feed();
+    accounts = new Accounts(users, teams, old.access());
   }
 
   /**
@@ -105,7 +107,8 @@ final class CatalogEditor {
         idSecret,
         locks.result(),
         history,
-        feed);
+        feed,
+        accounts.access());
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {
@@ -280,7 +283,7 @@ final class CatalogEditor {
   }
 
   Accounts accounts() {
-    return new Accounts(users, teams);
+    return accounts;
   }
 
   /** A backup with no users leaves this cluster's, so that a restore never turns sign-in off. */
@@ -309,6 +312,9 @@ final class CatalogEditor {
       users.addAll(backup.users());
       teams.clear();
       teams.addAll(backup.teams());
+    }
+    if (users.equals(backup.users())) {
+      accounts = new Accounts(users, teams, backup.access());
     }
   }
 

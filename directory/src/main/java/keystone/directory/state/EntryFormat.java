@@ -22,7 +22,7 @@ import keystone.wire.history.HistoryCommand;
  * and its fields in order.
  */
 public final class EntryFormat {
-  private static final int FORMAT = 6;
+  private static final int FORMAT = 7;
 
   private EntryFormat() {}
 

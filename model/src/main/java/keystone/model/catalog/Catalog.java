@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.access.AccessPolicy;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ public record Catalog(
     long idSecret,
     List<CatalogLock> locks,
     FenceHistory fenceHistory,
-    Feed feed) {
+    Feed feed,
+    AccessPolicy access) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
 
@@ -89,7 +91,8 @@ public record Catalog(
         0,
         List.of(),
         FenceHistory.NONE,
-        Feed.OFF);
+        Feed.OFF,
+        AccessPolicy.INITIAL);
   }
 
   /**
@@ -138,7 +141,8 @@ public record Catalog(
         idSecret,
         locks,
         fenceHistory,
-        feed);
+        feed,
+        access);
   }
 
   /** Whether any label, type or property has been named. */
@@ -222,9 +226,7 @@ public record Catalog(
   public @Nullable User user(String name) {
     int at =
         Collections.binarySearch(
-            users,
-            new User(name, "", "", User.Role.READ, null, null),
-            Comparator.comparing(User::name));
+            users, new User(name, "", "", List.of()), Comparator.comparing(User::name));
     return at < 0 ? null : users.get(at);
   }
 
@@ -297,7 +299,7 @@ public record Catalog(
     return false;
   }
 
-  /** This one with another's names, users and teams, which are most of a large catalog. */
+  /** This one with another's names, users, teams and roles, which are most of a large catalog. */
   public Catalog withNamesOf(Catalog other) {
     return new Catalog(
         version,
@@ -315,10 +317,11 @@ public record Catalog(
         idSecret,
         locks,
         fenceHistory,
-        feed);
+        feed,
+        other.access);
   }
 
-  /** This one with another's users and teams. */
+  /** This one with another's users, teams and roles. */
   public Catalog withAccountsOf(Catalog other) {
     return new Catalog(
         version,
@@ -336,7 +339,8 @@ public record Catalog(
         idSecret,
         locks,
         fenceHistory,
-        feed);
+        feed,
+        other.access);
   }
 
   /** This one with no index's {@link CommonValue}. Proxies declare again those that still hold. */
@@ -357,7 +361,8 @@ public record Catalog(
         idSecret,
         locks,
         fenceHistory,
-        feed);
+        feed,
+        access);
   }
 
   public static Catalog read(ByteReader in) {

@@ -1,6 +1,7 @@
 package keystone.model.catalog;
 
 import java.util.List;
+import keystone.model.access.AccessPolicy;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -40,12 +41,13 @@ final class CatalogFormat {
             new Catalog.Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
         in.readList(from -> Index.read(from, indexNames)),
         format == 1 ? List.of() : in.readList(Unique::read),
-        in.readList(User::read),
+        in.readList(format < 4 ? User::readWithOneRole : User::read),
         in.readList(Team::read),
         format < 3 ? 0 : in.readLong(),
         format < 3 ? List.of() : in.readList(CatalogLock::read),
         format < 3 ? FenceHistory.NONE : FenceHistory.read(in),
-        format < 4 ? Feed.OFF : Feed.read(in));
+        format < 4 ? Feed.OFF : Feed.read(in),
+        format < 4 ? AccessPolicy.INITIAL : AccessPolicy.read(in));
   }
 
   static void write(Catalog catalog, ByteWriter out) {
@@ -81,5 +83,6 @@ final class CatalogFormat {
     out.writeList(catalog.locks(), CatalogLock::write);
     catalog.fenceHistory().write(out);
     catalog.feed().write(out);
+    catalog.access().write(out);
   }
 }

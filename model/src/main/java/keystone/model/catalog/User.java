@@ -1,30 +1,48 @@
 package keystone.model.catalog;
 
 import java.util.List;
+import keystone.model.access.AccessPolicy;
+import keystone.model.access.Role;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Someone who may sign in.
+ * Someone who may sign in with a password.
  *
  * @param passwordHash the algorithm, its cost, the salt and the hash, in one text
- * @param labels the only labels that the user may touch, or null for all
- * @param types the only edge types that the user may touch, or null for all
+ * @param labels the only identifying labels that the roles read and write give it, or null for all
+ * @param types likewise the only edge types
  */
 public record User(
     String name,
     String team,
     String passwordHash,
-    Role role,
+    List<String> roles,
     @Nullable List<String> labels,
-    @Nullable List<String> types) {
-  /** Each includes the ones before it. */
-  public enum Role {
-    READ,
-    WRITE,
-    /** Also changes the schema and the users. Never limited by label or type. */
-    ADMIN
+    @Nullable List<String> types,
+    boolean suspended,
+    boolean mustChangePassword) {
+
+  /** An active user without limits. */
+  public User(String name, String team, String passwordHash, List<String> roles) {
+    this(name, team, passwordHash, roles, null, null, false, false);
+  }
+
+  public User named(String other) {
+    return new User(other, team, passwordHash, roles, labels, types, suspended, mustChangePassword);
+  }
+
+  public User withRole(String role, boolean present) {
+    return new User(
+        name,
+        team,
+        passwordHash,
+        AccessPolicy.with(roles, role, present),
+        labels,
+        types,
+        suspended,
+        mustChangePassword);
   }
 
   public static User read(ByteReader in) {
@@ -32,26 +50,48 @@ public record User(
         in.readString(),
         in.readString(),
         in.readString(),
-        in.readEnum(Role.values()),
+        readNames(in),
         in.readOptional(User::readNames),
-        in.readOptional(User::readNames));
+        in.readOptional(User::readNames),
+        in.readBoolean(),
+        in.readBoolean());
+  }
+
+  /** As catalogs up to format 3 have it, with the number of one of the fixed roles. */
+  public static User readWithOneRole(ByteReader in) {
+    return new User(
+        in.readString(),
+        in.readString(),
+        in.readString(),
+        List.of(Role.FIXED.get(in.readByte())),
+        in.readOptional(User::readNames),
+        in.readOptional(User::readNames),
+        false,
+        false);
   }
 
   public void write(ByteWriter out) {
     out.writeString(name);
     out.writeString(team);
     out.writeString(passwordHash);
-    out.writeEnum(role);
+    writeNames(roles, out);
     out.writeOptional(labels, User::writeNames);
     out.writeOptional(types, User::writeNames);
+    out.writeBoolean(suspended);
+    out.writeBoolean(mustChangePassword);
   }
 
   /** Leaves the hash out, so that it cannot reach a log. */
   @Override
   public String toString() {
-    return "%s (team %s, role %s, labels %s, types %s)"
+    return "%s (team %s, roles %s, labels %s, types %s%s)"
         .formatted(
-            name, team, role, labels == null ? "all" : labels, types == null ? "all" : types);
+            name,
+            team,
+            roles,
+            labels == null ? "all" : labels,
+            types == null ? "all" : types,
+            suspended ? ", suspended" : "");
   }
 
   private static List<String> readNames(ByteReader in) {

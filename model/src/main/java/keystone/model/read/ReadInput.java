@@ -11,24 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bounds for each vertex, the operand of {@link ReadSpec.Expand#bound()}
  * @param partners for each vertex, the one far end that its edges must have
- * @param wanted it stays in the proxy
  */
 public record ReadInput(
-    VertexColumn vertices,
-    @Nullable ValueColumn bounds,
-    @Nullable VertexColumn partners,
-    Wanted wanted) {
+    VertexColumn vertices, @Nullable ValueColumn bounds, @Nullable VertexColumn partners) {
   /** The input of a scan. */
   public static final ReadInput NONE = of(new VertexColumn(0));
-
-  public ReadInput(
-      VertexColumn vertices, @Nullable ValueColumn bounds, @Nullable VertexColumn partners) {
-    this(vertices, bounds, partners, Wanted.EVERYTHING);
-  }
-
-  public ReadInput wanting(Wanted used) {
-    return new ReadInput(vertices, bounds, partners, used);
-  }
 
   public static ReadInput of(VertexColumn vertices) {
     return new ReadInput(vertices, null, null);

@@ -1,6 +1,7 @@
 package keystone.model.read;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
@@ -30,6 +31,9 @@ public sealed interface ReadSpec {
 
   void write(ByteWriter out);
 
+  /** A read of the same elements. A fetch takes no limit. */
+  ReadSpec with(List<Filter> filters, Limit limit, Projection projection);
+
   /** The edges that it must not see. A type may be named twice. */
   default List<Expiry> expiries() {
     return List.of();
@@ -45,6 +49,11 @@ public sealed interface ReadSpec {
     /** Asks only which of them exist. */
     public static final Fetch EXISTENCE =
         new Fetch(List.of(), new Projection(false, false, new int[0], false, false));
+
+    @Override
+    public Fetch with(List<Filter> tests, Limit rows, Projection columns) {
+      return new Fetch(tests, columns);
+    }
 
     @Override
     public void write(ByteWriter out) {
@@ -107,6 +116,26 @@ public sealed interface ReadSpec {
     }
 
     @Override
+    public Expand with(List<Filter> tests, Limit rows, Projection columns) {
+      return new Expand(
+          outgoing, incoming, types, farLabel, tests, bound, farEnds, rows, columns, expiries);
+    }
+
+    public Expand along(int[] edgeTypes, int toLabel) {
+      return new Expand(
+          outgoing,
+          incoming,
+          edgeTypes,
+          toLabel,
+          filters,
+          bound,
+          farEnds,
+          limit,
+          projection,
+          expiries);
+    }
+
+    @Override
     public void write(ByteWriter out) {
       writeCommon(out, 1, this);
       out.writeBoolean(outgoing);
@@ -126,6 +155,11 @@ public sealed interface ReadSpec {
    */
   record Scan(int label, List<Filter> filters, Limit limit, Projection projection)
       implements ReadSpec {
+    @Override
+    public Scan with(List<Filter> tests, Limit rows, Projection columns) {
+      return new Scan(label, tests, rows, columns);
+    }
+
     @Override
     public void write(ByteWriter out) {
       writeCommon(out, 2, this);
@@ -154,10 +188,19 @@ public sealed interface ReadSpec {
       this(type, starts, filters, limit, projection, List.of());
     }
 
+    public EdgeScan withStarts() {
+      return new EdgeScan(type, true, filters, limit, projection, expiries);
+    }
+
     @Override
     public EdgeScan withoutExpired(Catalog catalog) {
       return new EdgeScan(
           type, starts, filters, limit, projection, join(expiries, catalog.expiries(type)));
+    }
+
+    @Override
+    public EdgeScan with(List<Filter> tests, Limit rows, Projection columns) {
+      return new EdgeScan(type, starts, tests, rows, columns, expiries);
     }
 
     @Override
@@ -168,6 +211,22 @@ public sealed interface ReadSpec {
       limit.write(out);
       out.writeList(expiries, Expiry::write);
     }
+  }
+
+  /** Whether it tests, orders by or has a column for such a property. */
+  default boolean usesProperty(IntPredicate such) {
+    for (int property : projection().properties()) {
+      if (such.test(property)) {
+        return true;
+      }
+    }
+    for (Filter filter : filters()) {
+      if (such.test(filter.property())) {
+        return true;
+      }
+    }
+    Filter bound = this instanceof Expand expand ? expand.bound() : null;
+    return such.test(limit().orderBy()) || (bound != null && such.test(bound.property()));
   }
 
   /** How many items the lists in its filters have. */

@@ -96,6 +96,36 @@ public final class Rows {
     return selected;
   }
 
+  /**
+   * Appends a row of a chunk that has at least this projection's columns, in the same positions.
+   *
+   * @param shown the properties to take. Any other is null, and is redacted in a whole row
+   */
+  public void addFrom(Rows all, int row, Projection projection, IntPredicate shown) {
+    if (projection.countOnly()) {
+      return;
+    }
+    if (projection.vertices()) {
+      vertices.addFrom(all.vertices, row);
+    }
+    if (projection.edgeIds()) {
+      edgeIds.addFrom(all.edgeIds, row);
+    }
+    for (int i = 0; i < properties.length; i++) {
+      if (shown.test(projection.properties()[i])) {
+        properties[i].addFrom(all.properties[i], row);
+      } else {
+        properties[i].addNull();
+      }
+    }
+    if (projection.wholeRows()) {
+      wholeRows.add(all.wholeRows.get(row).redacted(shown));
+    }
+    if (all.starts != null) {
+      starts().addFrom(all.starts, row);
+    }
+  }
+
   /** A chunk of a range of the groups. */
   public Rows slice(int fromGroup, int toGroup) {
     if (toGroup - fromGroup == groupCount) {

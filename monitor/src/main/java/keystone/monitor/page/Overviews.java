@@ -2,11 +2,12 @@ package keystone.monitor.page;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.proxy.ProxyServer;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
-import keystone.proxy.access.Rights;
 import keystone.proxy.admission.TeamUsage;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.system.Administration;
@@ -45,7 +46,8 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
     try (Administration administration = proxyLoop.administer()) {
       catalog = administration.catalog();
     }
-    boolean admin = Rights.of(identity, catalog).isAdmin();
+    boolean admin =
+        Clearance.of(identity, catalog).uses(Action.ALL_DBMS_PRIVILEGES, "see the cluster");
     return new Overview(
         identity.user(),
         catalog.declaredIndexes().stream().map(index -> index(index, catalog)).toList(),

@@ -1,163 +1,131 @@
 package keystone.proxy.access;
 
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.LabelMarks;
-import keystone.model.catalog.User;
-import keystone.model.change.Change;
-import keystone.model.column.VertexColumn;
-import keystone.model.column.VertexSet;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
-import keystone.model.read.Wanted;
+import keystone.query.PreparedStatement;
+import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
-import keystone.wire.directory.SessionCommand;
-import org.jspecify.annotations.Nullable;
+import keystone.query.graph.Visibility;
 
 /**
  * A transaction's rights, and all that it has needed them for, so that other rights can be held
- * against what it has already read. Every read is checked here as it leaves for the storage nodes,
- * so no plan can get around it. One that could return something forbidden is refused whole.
+ * against what it has already done.
  */
 public final class Clearance {
-  /** Tokens are noted by their distance from this one, which is the lowest. */
-  private static final int FIRST = ReadSpec.ANY_LABEL;
+  final Touched written = new Touched();
+  private final Touched read = new Touched();
 
-  private final BitSet labels = new BitSet();
-  private final BitSet types = new BitSet();
-  private User.Role role = User.Role.READ;
-  private String action = "";
-  private Rights rights = Rights.ALL;
+  /** By what a refusal says that the user may not do. */
+  private final Map<String, Predicate<Rights>> needs = new LinkedHashMap<>(0);
+
+  private Principal principal = Principal.UNLIMITED;
+
+  /** For a request that is no transaction. Throws if the identity no longer holds. */
+  public static Clearance of(Identity identity, Catalog catalog) {
+    Clearance clearance = new Clearance();
+    clearance.principal = new Principals().of(identity, catalog);
+    return clearance;
+  }
 
   /** Takes these rights in place of the former, or throws if they do not cover what was needed. */
-  public void renew(Rights current, Catalog catalog) {
-    if (!current.equals(rights)) {
-      current.require(role, action);
-      labels.stream().forEach(label -> current.checkLabel(label + FIRST, catalog));
-      types.stream().forEach(type -> current.checkType(type + FIRST, catalog));
-      rights = current;
+  void renew(Principal current, Catalog catalog) {
+    if (current.equals(principal)) {
+      return;
     }
-  }
-
-  public void require(User.Role needed, String what) {
-    rights.require(needed, what);
-    if (needed.compareTo(role) > 0) {
-      role = needed;
-      action = what;
-    }
-  }
-
-  /** Whether it may see other users, teams and their transactions. If so, it now has. */
-  public boolean seesOthers() {
-    if (rights.isAdmin()) {
-      require(User.Role.ADMIN, "see other users and teams");
-    }
-    return rights.isAdmin();
-  }
-
-  /** Whether the user is limited to some labels or types. */
-  public boolean isLimited() {
-    return rights.labels() != null || rights.types() != null;
-  }
-
-  public void checkWrites(List<Change> changes, Catalog catalog) {
-    rights.checkWrites(changes, catalog);
-  }
-
-  public void checkNames(SessionCommand.MakeTokens names) {
-    rights.checkNames(names);
-  }
-
-  /** The marks by which a permitted label leads a plan to a forbidden one among these. */
-  public List<LabelMarks.Mark> obstacles(BitSet carriers, Catalog catalog) {
-    List<String> permitted = rights.labels();
-    if (permitted == null
-        || carriers.stream().mapToObj(catalog.labels()::name).allMatch(permitted::contains)) {
-      return List.of();
-    }
-    return LabelMarks.all(catalog.labels(), catalog.properties()).stream()
-        .filter(mark -> carriers.get(mark.carrier()))
-        .filter(mark -> rights.isShutOutBy(catalog.labels().name(mark.carrier()), mark.label()))
-        .toList();
-  }
-
-  /** If it passes, the read's answer must go through {@link #narrowed}. */
-  public void checkRead(ReadSpec spec, ReadInput input, Catalog catalog) {
-    checkLabels(input.vertices(), catalog);
-    checkLabels(input.partners(), catalog);
-    checkLabels(input.wanted().starts(), catalog);
-    checkLabels(input.wanted().vertices(), catalog);
-    int found =
-        switch (spec) {
-          case ReadSpec.Fetch _ -> Catalog.UNKNOWN;
-          case ReadSpec.Scan scan -> scan.label();
-          case ReadSpec.Expand expand -> checkExpand(expand, input, catalog);
-          case ReadSpec.EdgeScan scan -> {
-            checkType(scan.type(), catalog);
-            yield ReadSpec.ANY_LABEL;
-          }
-        };
-    if (found != ReadSpec.ANY_LABEL || !input.wanted().narrows(spec)) {
-      checkLabel(found, catalog);
-    }
-  }
-
-  /**
-   * The read without the rows that its plan would drop for their labels, if the user is limited. A
-   * test that comes first could otherwise fail on a forbidden value, and so tell it.
-   */
-  public Read narrowed(Read read, ReadSpec spec, Wanted wanted) {
-    return rights.labels() != null && wanted.narrows(spec) ? new NarrowedRead(read, wanted) : read;
-  }
-
-  public void checkLabel(int label, Catalog catalog) {
-    // A label without a name is the system's own, or comes from an element id that nothing has.
-    if (label < catalog.labels().names().size() && !labels.get(label - FIRST)) {
-      rights.checkLabel(label, catalog);
-      labels.set(label - FIRST);
-    }
-  }
-
-  /** Returns the label of the far ends that it finds, or none if it tells nothing of them. */
-  private int checkExpand(ReadSpec.Expand expand, ReadInput input, Catalog catalog) {
-    if (expand.types().length == 0) {
-      checkType(ReadSpec.ANY_LABEL, catalog);
-    }
-    for (int type : expand.types()) {
-      checkType(type, catalog);
-    }
-    VertexSet farEnds = expand.farEnds();
-    checkLabels(farEnds == null ? null : farEnds.vertices(), catalog);
-    boolean givesDegrees =
-        input.wanted().degreesOnly()
-            || (expand.projection().countOnly()
-                && expand.filters().isEmpty()
-                && expand.bound() == null);
-    return expand.farLabel() == ReadSpec.ANY_LABEL
-            && (givesDegrees || farEnds != null || input.partners() != null)
-        ? Catalog.UNKNOWN
-        : expand.farLabel();
-  }
-
-  private void checkLabels(@Nullable BitSet tokens, Catalog catalog) {
-    if (tokens != null) {
-      tokens.stream().forEach(label -> checkLabel(label, catalog));
-    }
-  }
-
-  private void checkLabels(@Nullable VertexColumn vertices, Catalog catalog) {
-    for (int row = 0; vertices != null && row < vertices.size(); row++) {
-      if (row == 0 || vertices.label(row) != vertices.label(row - 1)) {
-        checkLabel(vertices.label(row), catalog);
+    needs.forEach((what, need) -> {
+      if (!need.test(current.rights)) {
+        throw forbidden(what);
       }
+    });
+    read.lost(principal.rights, current.rights, Rights.READS, catalog)
+        .ifPresent(element -> {
+          throw forbidden("read " + element + " as it could when the transaction did");
+        });
+    written
+        .lost(principal.rights, current.rights, Rights.WRITES, catalog)
+        .ifPresent(element -> {
+          throw forbidden("write " + element + " as it could when the transaction did");
+        });
+    principal = current;
+  }
+
+  Principal principal() {
+    return principal;
+  }
+
+  public List<String> roles() {
+    return principal.rights.roles();
+  }
+
+  /** Throws if the user may run no statement of this kind. Anyone may change its own password. */
+  public void admit(PreparedStatement.Kind kind) {
+    if (kind == PreparedStatement.Kind.ADMINISTRATIVE) {
+      return;
+    }
+    if (principal.rights.mustChangePassword()) {
+      throw new KeystoneException(
+          ErrorCode.PASSWORD_EXPIRED,
+          "This user must change its password first: ALTER CURRENT USER SET PASSWORD FROM 'old' TO 'new'");
+    }
+    if (!principal.hasAccess) {
+      throw forbidden("access the database");
+    }
+    if (!principal.writesSome
+        && (kind == PreparedStatement.Kind.WRITE || kind == PreparedStatement.Kind.READ_WRITE)) {
+      throw forbidden("write");
     }
   }
 
-  private void checkType(int type, Catalog catalog) {
-    if (!types.get(type - FIRST)) {
-      rights.checkType(type, catalog);
-      types.set(type - FIRST);
+  /** Throws unless the user has a privilege, saying what it may not do. */
+  public void require(Action action, String what) {
+    require(what, rights -> rights.allows(action));
+  }
+
+  void require(String what, Predicate<Rights> need) {
+    if (!uses(what, need)) {
+      throw forbidden(what);
     }
+  }
+
+  /** Whether the user has a privilege. If so, the transaction now needs it. */
+  public boolean uses(Action action, String what) {
+    return uses(what, rights -> rights.allows(action));
+  }
+
+  private boolean uses(String what, Predicate<Rights> need) {
+    boolean met = need.test(principal.rights);
+    if (met) {
+      needs.put(what, need);
+    }
+    return met;
+  }
+
+  public Visibility visibility(Catalog catalog) {
+    return principal.readsAll ? Visibility.ALL : principal.graph(catalog);
+  }
+
+  /** Starts a read of the part of a graph that the user may see. */
+  public Read open(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    read.add(spec, input);
+    if (principal.readsAll) {
+      return graph.openUnfiltered(spec, input, guess);
+    }
+    Catalog catalog = graph.catalog();
+    return new ReadFilter(
+            principal.graph(catalog), catalog, graph::openUnfiltered, graph::checkpoint)
+        .open(spec, input, guess);
+  }
+
+  static KeystoneException forbidden(String what) {
+    return new KeystoneException(ErrorCode.FORBIDDEN, "This user may not " + what);
   }
 }

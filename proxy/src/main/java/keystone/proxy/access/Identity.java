@@ -1,5 +1,8 @@
 package keystone.proxy.access;
 
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 
 /**
@@ -12,6 +15,16 @@ public record Identity(String user, String team, String passwordHash) {
 
   static Identity of(User user) {
     return new Identity(user.name(), user.team(), user.passwordHash());
+  }
+
+  /** Throws if it no longer holds, which makes drivers sign in again. */
+  Rights rightsIn(Catalog catalog) {
+    User current = catalog.user(user);
+    if (current == null || current.suspended() || !of(current).equals(this)) {
+      throw new KeystoneException(
+          ErrorCode.SIGN_IN_EXPIRED, "The users have changed since this connection signed in");
+    }
+    return Rights.of(current, catalog.access());
   }
 
   @Override

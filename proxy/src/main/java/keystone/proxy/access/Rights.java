@@ -1,137 +1,191 @@
 package keystone.proxy.access;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.List;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
-import keystone.model.PropertyMap;
-import keystone.model.catalog.Catalog;
-import keystone.model.catalog.LabelMarks;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import keystone.model.access.AccessPolicy;
+import keystone.model.access.Action;
+import keystone.model.access.Privilege;
+import keystone.model.access.Privilege.Target;
+import keystone.model.access.Role;
 import keystone.model.catalog.User;
-import keystone.model.change.Change;
-import keystone.model.read.ReadSpec;
-import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a user may do. A transaction's {@link Clearance} holds its reads and changes against this.
+ * What a user may do: all that one of its roles grants, and none of them denies.
  *
- * @param labels the only ones allowed, or null for all
- * @param types the only ones allowed, or null for all
+ * @param limited the grants that hold only for the following labels and types
+ * @param labels identifying ones, or null for all
+ * @param types null for all
  */
-public record Rights(User.Role role, @Nullable List<String> labels, @Nullable List<String> types) {
-  public static final Rights ALL = new Rights(User.Role.ADMIN, null, null);
+record Rights(
+    List<String> roles,
+    List<Privilege> granted,
+    List<Privilege> denied,
+    List<Privilege> limited,
+    @Nullable List<String> labels,
+    @Nullable List<String> types,
+    boolean mustChangePassword) {
+  static final Rights ALL =
+      new Rights(
+          List.of(),
+          Stream.of(
+                  Action.ALL_GRAPH_PRIVILEGES,
+                  Action.ALL_DATABASE_PRIVILEGES,
+                  Action.TRANSACTION_MANAGEMENT,
+                  Action.ALL_DBMS_PRIVILEGES)
+              .map(Privilege::of)
+              .toList(),
+          List.of(),
+          List.of(),
+          null,
+          null,
+          false);
 
-  /** Throws if the identity no longer holds, which makes drivers sign in again. */
-  public static Rights of(Identity identity, Catalog catalog) {
-    if (catalog.users().isEmpty() && identity.equals(Identity.ANONYMOUS)) {
-      return ALL;
-    }
-    User user = catalog.user(identity.user());
-    if (user == null || !Identity.of(user).equals(identity)) {
-      throw new KeystoneException(
-          ErrorCode.SIGN_IN_EXPIRED, "The users have changed since this connection signed in");
-    }
-    return of(user);
+  /** Stands for every label, type, property or user that no privilege names. */
+  static final String OTHER = "\0";
+
+  static final List<Action> READS = List.of(Action.TRAVERSE, Action.READ);
+  static final List<Action> WRITES =
+      List.of(
+          Action.CREATE, Action.SET_PROPERTY, Action.DELETE, Action.SET_LABEL, Action.REMOVE_LABEL);
+
+  static Rights of(User user, AccessPolicy policy) {
+    return user.mustChangePassword()
+        ? new Rights(user.roles(), List.of(), List.of(), List.of(), null, null, true)
+        : of(user.roles(), user.labels(), user.types(), policy);
   }
 
-  static Rights of(User user) {
-    return new Rights(user.role(), user.labels(), user.types());
-  }
-
-  public boolean isAdmin() {
-    return role == User.Role.ADMIN;
-  }
-
-  public void require(User.Role needed, String what) {
-    if (role.compareTo(needed) < 0) {
-      throw forbidden(what);
+  static Rights of(
+      List<String> roles,
+      @Nullable List<String> labels,
+      @Nullable List<String> types,
+      AccessPolicy policy) {
+    List<Privilege> granted = new ArrayList<>();
+    List<Privilege> denied = new ArrayList<>();
+    List<Privilege> limited = new ArrayList<>();
+    for (String name : AccessPolicy.with(roles, Role.PUBLIC, true)) {
+      Role role = requireNonNull(policy.role(name));
+      (name.equals(Role.READ) || name.equals(Role.WRITE) ? limited : granted)
+          .addAll(role.granted());
+      denied.addAll(role.denied());
     }
+    if (roles.contains(Role.ADMIN)) {
+      // Someone must be able to take a denial back.
+      denied.removeIf(denial -> denial.action().scope() != Action.Scope.GRAPH);
+    }
+    if (denied.stream().anyMatch(denial -> denial.action().includes(Action.ACCESS))) {
+      denied.add(Privilege.of(Action.ALL_GRAPH_PRIVILEGES));
+    }
+    return new Rights(roles, granted, denied, limited, labels, types, false);
   }
 
-  void checkWrites(List<Change> changes, Catalog catalog) {
-    require(User.Role.WRITE, "write");
-    if (labels == null && types == null) {
-      return;
-    }
-    for (Change change : changes) {
-      checkLabel(change.vertex().label(), catalog);
-      if (change instanceof Change.EdgeChange edge) {
-        checkType(edge.type(), catalog);
-      } else if (change instanceof Change.PutVertex put
-          && put.vertex().label() < Catalog.FIRST_INTERNAL_LABEL) {
-        checkMarks(put.properties(), catalog);
-      } else if (change instanceof Change.PatchVertex patch) {
-        checkMarks(patch.patch(), catalog);
+  /** For an action that is on no particular element or user. */
+  boolean allows(Action action) {
+    return allowsOnUser(action, OTHER);
+  }
+
+  boolean allowsOnUser(Action action, String user) {
+    return allows(action, new Element(Target.USER, user, List.of(user)), null);
+  }
+
+  /** The property is null unless the action is on one. */
+  boolean allows(Action action, Element element, @Nullable String property) {
+    return !matches(denied, true, action, element, property)
+        && (action.needsNoGrant()
+            || matches(granted, false, action, element, property)
+            || (isWithinLimits(action, element)
+                && matches(limited, false, action, element, property)));
+  }
+
+  /** Whether it allows all of these on every property of the element. */
+  boolean allowsAll(List<Action> actions, Element element) {
+    return keeps(ALL, actions, element);
+  }
+
+  /** Whether it allows these on the element wherever other rights did. */
+  boolean keeps(Rights former, List<Action> actions, Element element) {
+    List<String> properties = Stream.concat(properties(), former.properties()).distinct().toList();
+    return actions.stream()
+        .allMatch(action ->
+            properties.stream()
+                .<@Nullable String>map(property -> action.takesProperties() ? property : null)
+                .allMatch(property ->
+                    allows(action, element, property)
+                        || !former.allows(action, element, property)));
+  }
+
+  /** An element for each label and type that it names, and for all others. */
+  Stream<Element> elements() {
+    return Stream.concat(
+        names(Target.NODE).map(Element::vertex), names(Target.RELATIONSHIP).map(Element::edge));
+  }
+
+  /** The labels or types that it names, and {@link #OTHER}. */
+  Stream<String> names(Target target) {
+    return Stream.of(
+            Stream.of(OTHER),
+            Stream.ofNullable(limitsOf(target)).flatMap(List::stream),
+            privileges()
+                .filter(each -> each.target() == target)
+                .flatMap(each -> Stream.ofNullable(each.name())))
+        .flatMap(names -> names)
+        .distinct();
+  }
+
+  /** The properties that it names, and {@link #OTHER}. */
+  Stream<String> properties() {
+    return Stream.concat(
+            Stream.of(OTHER), privileges().flatMap(each -> Stream.ofNullable(each.property())))
+        .distinct();
+  }
+
+  /** The labels that, as second ones, can change whether one of these is allowed on a vertex. */
+  Set<String> decidingLabels(List<Action> actions) {
+    return privileges()
+        .filter(each ->
+            each.target() == Target.NODE && actions.stream().anyMatch(each.action()::includes))
+        .flatMap(each -> Stream.ofNullable(each.name()))
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Privilege> privileges() {
+    return Stream.concat(granted.stream(), denied.stream());
+  }
+
+  private @Nullable List<String> limitsOf(Target target) {
+    return target == Target.NODE ? labels : types;
+  }
+
+  private boolean isWithinLimits(Action action, Element element) {
+    List<String> limits = limitsOf(element.target());
+    boolean writesLabels =
+        action == Action.CREATE || action == Action.SET_LABEL || action == Action.REMOVE_LABEL;
+    return limits == null
+        || (limits.contains(element.identifying())
+            && (!writesLabels || limits.containsAll(element.names())));
+  }
+
+  private static boolean matches(
+      List<Privilege> privileges,
+      boolean areDenials,
+      Action action,
+      Element element,
+      @Nullable String property) {
+    for (Privilege each : privileges) {
+      // MATCH {name} grants traversing, but its denial takes away only the property.
+      if (each.action().includes(action)
+          && each.concerns(element.target())
+          && (each.name() == null || element.names().contains(each.name()))
+          && (each.property() == null
+              || (property == null ? !areDenials : property.equals(each.property())))) {
+        return true;
       }
     }
-  }
-
-  void checkLabel(int label, Catalog catalog) {
-    if (labels == null || label == Catalog.UNKNOWN || label >= catalog.labels().names().size()) {
-      return;
-    }
-    if (label == ReadSpec.ANY_LABEL) {
-      throw forbidden(
-          "touch vertices of every label. Give each node in the pattern one of " + labels);
-    }
-    checkLabel(catalog.labels().name(label));
-  }
-
-  private void checkLabel(String label) {
-    if (labels != null && !labels.contains(label)) {
-      throw forbidden("touch vertices with the label '" + label + "'");
-    }
-  }
-
-  /** A name is never freed, and changes others' plans, so a refused write must not make one. */
-  void checkNames(SessionCommand.MakeTokens names) {
-    names.labels().forEach(this::checkLabel);
-    names.types().forEach(this::checkType);
-    for (String property : names.properties()) {
-      if (LabelMarks.isMark(property)) {
-        checkLabel(LabelMarks.carrierOf(property));
-        checkMark(property);
-      }
-    }
-  }
-
-  /** Whether a mark makes the plans for a label of this user's read one that is not. */
-  boolean isShutOutBy(String carrier, String label) {
-    return labels != null && labels.contains(label) && !labels.contains(carrier);
-  }
-
-  /** A vertex is reached by its identifying label. Changing another takes the right to that too. */
-  private void checkMarks(PropertyMap written, Catalog catalog) {
-    for (int i = 0; labels != null && i < written.size(); i++) {
-      checkMark(catalog.properties().name(written.keyAt(i)));
-    }
-  }
-
-  private void checkMark(String name) {
-    if (labels != null && LabelMarks.isMark(name) && !labels.contains(LabelMarks.labelOf(name))) {
-      throw forbidden("add or remove the label '" + LabelMarks.labelOf(name) + "'");
-    }
-  }
-
-  void checkType(int type, Catalog catalog) {
-    if (types == null || type == Catalog.UNKNOWN) {
-      return;
-    }
-    if (type == ReadSpec.ANY_LABEL) {
-      throw forbidden(
-          "touch edges of every type, as deleting a vertex does. Give each relationship in a pattern one of "
-              + types);
-    }
-    checkType(catalog.types().name(type));
-  }
-
-  private void checkType(String type) {
-    if (types != null && !types.contains(type)) {
-      throw forbidden("touch edges of the type '" + type + "'");
-    }
-  }
-
-  private static KeystoneException forbidden(String what) {
-    return new KeystoneException(ErrorCode.FORBIDDEN, "This user may not " + what);
+    return false;
   }
 }

@@ -9,6 +9,7 @@ public final class RightsNews {
   final Loop loop;
   final DirectoryAccess directory;
   final TeamLedger teams;
+  final Principals principals = new Principals();
 
   /** Every change of users that was acknowledged before this time has reached the process. */
   long askedNanos;

@@ -49,7 +49,7 @@ public final class RightsWatch {
     Catalog latest = news.directory.latestImage().catalog();
     if (latest.version() != catalogVersion) {
       if (!changedOwnUser || !Objects.equals(latest.user(identity.user()), userAsLeft)) {
-        clearance.renew(Rights.of(identity, latest), latest);
+        clearance.renew(news.principals.of(identity, latest), latest);
       }
       news.teams.refresh();
       catalogVersion = latest.version();

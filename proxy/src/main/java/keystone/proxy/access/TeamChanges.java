@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.access.Action;
 import keystone.model.catalog.Team;
-import keystone.model.catalog.User;
 import keystone.query.graph.Teams;
 import keystone.wire.directory.SessionCommand;
 
@@ -29,7 +29,7 @@ public final class TeamChanges implements Teams {
 
   @Override
   public List<Team> list() {
-    boolean all = rights.seesOthers();
+    boolean all = rights.uses(Action.SHOW_USER, "see other users and teams");
     return edits.accounts().teams().stream()
         .filter(team -> all || team.name().equals(actor.team()))
         .toList();
@@ -37,7 +37,7 @@ public final class TeamChanges implements Teams {
 
   @Override
   public void set(String name, Map<?, ?> settings) {
-    rights.require(User.Role.ADMIN, "change teams");
+    rights.require(Action.ALL_DBMS_PRIVILEGES, "change teams");
     if (!settings.keySet().stream().allMatch(SETTINGS::contains)) {
       throw invalid("A team's settings are share, cpuMillis, coldReads, memoryBytes and names");
     }
@@ -46,7 +46,7 @@ public final class TeamChanges implements Teams {
 
   @Override
   public void drop(String name) {
-    rights.require(User.Role.ADMIN, "change teams");
+    rights.require(Action.ALL_DBMS_PRIVILEGES, "change teams");
     edits.hold(
         List.of("dropTeam", name),
         () ->

@@ -1,12 +1,13 @@
 package keystone.proxy.access;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.access.Action;
+import keystone.model.access.Role;
 import keystone.model.catalog.User;
 import keystone.query.graph.Users;
 import keystone.wire.directory.SessionCommand;
@@ -33,7 +34,7 @@ public final class UserChanges implements Users {
 
   @Override
   public List<User> list() {
-    boolean all = rights.seesOthers();
+    boolean all = rights.uses(Action.SHOW_USER, "see other users and teams");
     return edits.accounts().users().stream()
         .filter(user -> all || user.name().equals(actor.user()))
         .toList();
@@ -42,7 +43,7 @@ public final class UserChanges implements Users {
   @Override
   public void set(String name, Map<?, ?> settings) {
     if (!name.equals(actor.user()) || !settings.keySet().equals(Set.of("password"))) {
-      rights.require(User.Role.ADMIN, "change users");
+      rights.require(Action.ALL_DBMS_PRIVILEGES, "change users");
     }
     if (!SETTINGS.containsAll(settings.keySet())) {
       throw invalid("A user's settings are password, team, role, labels and types");
@@ -52,13 +53,13 @@ public final class UserChanges implements Users {
 
   @Override
   public void drop(String name) {
-    rights.require(User.Role.ADMIN, "change users");
+    rights.require(Action.ALL_DBMS_PRIVILEGES, "change users");
     edits.hold(List.of("dropUser", name), () -> dropping(name));
   }
 
   private AccountEdit setting(String name, Map<?, ?> settings) {
     User old = edits.accounts().user(name);
-    User base = old != null ? old : new User(name, name, "", User.Role.READ, null, null);
+    User base = old != null ? old : new User(name, name, "", List.of(Role.READ));
     User user =
         new User(
             text(name, "A user's name", 1),
@@ -66,10 +67,12 @@ public final class UserChanges implements Users {
             settings.containsKey("password") || old == null
                 ? hash(settings.get("password"))
                 : base.passwordHash(),
-            settings.containsKey("role") ? role(settings.get("role")) : base.role(),
+            settings.containsKey("role") ? List.of(role(settings.get("role"))) : base.roles(),
             settings.containsKey("labels") ? names(settings.get("labels")) : base.labels(),
-            settings.containsKey("types") ? names(settings.get("types")) : base.types());
-    if (user.role() == User.Role.ADMIN && (user.labels() != null || user.types() != null)) {
+            settings.containsKey("types") ? names(settings.get("types")) : base.types(),
+            base.suspended(),
+            base.mustChangePassword());
+    if (user.roles().contains(Role.ADMIN) && (user.labels() != null || user.types() != null)) {
       throw invalid("An administrator cannot be limited to some labels or types");
     }
     return new AccountEdit(
@@ -97,9 +100,9 @@ public final class UserChanges implements Users {
     throw invalid(what + " must be a string of " + minChars + " to " + MAX_CHARS + " characters");
   }
 
-  private static User.Role role(@Nullable Object value) {
-    return Arrays.stream(User.Role.values())
-        .filter(role -> value instanceof String name && role.name().equalsIgnoreCase(name))
+  private static String role(@Nullable Object value) {
+    return Role.FIXED.stream()
+        .filter(role -> value instanceof String name && role.equalsIgnoreCase(name))
         .findAny()
         .orElseThrow(() -> invalid("A role is read, write or admin"));
   }

@@ -1,7 +1,6 @@
 package keystone.proxy.attempt;
 
 import java.time.Instant;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -13,7 +12,6 @@ import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
-import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
@@ -21,7 +19,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ValueTooLarge;
 import keystone.proxy.access.Clearance;
-import keystone.proxy.access.SecondLabels;
+import keystone.proxy.access.WriteRights;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.catalog.CatalogDraft;
@@ -41,6 +39,7 @@ import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Management;
 import keystone.query.graph.Read;
+import keystone.query.graph.Visibility;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
@@ -130,11 +129,7 @@ public final class Attempt implements Graph {
       RowSink sink) {
     statementMillis = startMillis;
     caller.reviewRights();
-    switch (statement.kind()) {
-      case READ, ADMINISTRATIVE -> {}
-      case WRITE, READ_WRITE -> rights.require(User.Role.WRITE, "write");
-      case SCHEMA -> rights.require(User.Role.ADMIN, "change the schema");
-    }
+    rights.admit(statement.kind());
     chargePlan(statement);
     Summary summary = statement.run(this, parameters, sink);
     chargeWrites();
@@ -167,7 +162,7 @@ public final class Attempt implements Graph {
     if (changes.isEmpty()) {
       return changes;
     }
-    checkWrites(changes);
+    caller.reviewRights();
     requireFit(changes, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, this);
@@ -175,12 +170,6 @@ public final class Attempt implements Graph {
       key.markUsed(this, services.directory().latestMillis());
     }
     return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
-  }
-
-  /** Throws unless the user's current rights cover these changes, and all that has been read. */
-  public void checkWrites(List<Change> changes) {
-    caller.reviewRights();
-    rights.checkWrites(changes, catalog);
   }
 
   /** What its primaries must check beside its writes. */
@@ -243,13 +232,18 @@ public final class Attempt implements Graph {
   }
 
   @Override
-  public Read open(ReadSpec planned, ReadInput input, Guess guess) {
+  public Read open(ReadSpec spec, ReadInput input, Guess guess) {
+    caller.reviewRights();
+    return rights.open(this, spec, input, guess);
+  }
+
+  @Override
+  public Read openUnfiltered(ReadSpec planned, ReadInput input, Guess guess) {
     // Naming a new label brings a later catalog, but every read must have its snapshot's cutoffs.
     ReadSpec spec =
         planned.withoutExpired(draft == null ? view.snapshot().catalog() : draft.catalog());
     lifeline.check();
-    caller.reviewRights();
-    rights.checkRead(spec, input, catalog);
+
     hasRead = true;
     if (joinsNewVertex(input)) {
       return Read.of(null);
@@ -272,32 +266,17 @@ public final class Attempt implements Graph {
             input,
             new FilteredFetch.View(services.outliers(), view, guess == Guess.KNOWN),
             asked -> services.reads().open(view, spec, asked, own))
-        : rights.narrowed(services.reads().open(view, spec, input, own), spec, input.wanted());
+        : services.reads().open(view, spec, input, own);
   }
 
   @Override
-  public void requireReadable(int label) {
-    rights.checkLabel(label, catalog);
+  public Visibility visibility() {
+    return rights.visibility(catalog);
   }
 
   @Override
-  public List<LabelMarks.Mark> idleMarks(BitSet labels) {
-    List<LabelMarks.Mark> obstacles = rights.obstacles(labels, catalog);
-    return obstacles.isEmpty() ? obstacles : obstacles.stream().filter(this::isIdle).toList();
-  }
-
-  private boolean isIdle(LabelMarks.Mark mark) {
-    requireUpToDate();
-    hasRead = true;
-    return SecondLabels.isIdle(
-        mark, scan -> services.reads().open(view, scan, ReadInput.NONE, List.of()));
-  }
-
-  @Override
-  public void requireWritesAllowed(List<VertexId> vertices) {
-    if (rights.isLimited()) {
-      rights.checkWrites(writes.changesOf(vertices), catalog);
-    }
+  public WriteRights writeGuard() {
+    return new WriteRights(rights, this::catalog);
   }
 
   @Override
@@ -330,7 +309,7 @@ public final class Attempt implements Graph {
 
   private void makeTokens(SessionCommand.MakeTokens names) {
     requireUpToDate();
-    rights.checkNames(names);
+    writeGuard().naming(names);
     CatalogLimits.check(names, services.directory().latestCatalog());
     services.directory().call(names, lifeline).orThrow();
     catalog = services.directory().latestCatalog();
@@ -351,7 +330,7 @@ public final class Attempt implements Graph {
 
   @Override
   public void deleteInStages(VertexId vertex) {
-    rights.checkRead(StagedDelete.SOME_EDGES, ReadInput.of(VertexColumn.of(vertex)), catalog);
+
     if (!(mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes))) {
       throw new ValueTooLarge(
           "A vertex has too many edges to delete in one transaction. Run its DETACH DELETE as an auto-commit statement of its own");
@@ -367,6 +346,11 @@ public final class Attempt implements Graph {
   @Override
   public String userName() {
     return caller.identity().user();
+  }
+
+  @Override
+  public List<String> userRoles() {
+    return rights.roles();
   }
 
   @Override

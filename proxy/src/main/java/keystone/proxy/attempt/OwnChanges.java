@@ -9,7 +9,6 @@ import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadSpec;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's changes as they go to storage nodes, over connections that all transactions
@@ -94,17 +93,6 @@ final class OwnChanges {
   }
 
   private static PropertyMap only(PropertyMap all, int[] used) {
-    int[] keys = new int[Math.min(all.size(), used.length)];
-    @Nullable Object[] values = new Object[keys.length];
-    int count = 0;
-    for (int i = 0; i < all.size(); i++) {
-      if (Arrays.binarySearch(used, all.keyAt(i)) >= 0) {
-        keys[count] = all.keyAt(i);
-        values[count++] = all.valueAt(i);
-      }
-    }
-    return count == all.size()
-        ? all
-        : new PropertyMap(Arrays.copyOf(keys, count), Arrays.copyOf(values, count));
+    return all.only(key -> Arrays.binarySearch(used, key) >= 0);
   }
 }

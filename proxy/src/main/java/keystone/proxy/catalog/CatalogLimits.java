@@ -5,7 +5,6 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteWriter;
-import keystone.proxy.access.SecondLabels;
 import keystone.wire.directory.SessionCommand;
 
 /**
@@ -28,10 +27,7 @@ public final class CatalogLimits {
 
   public static void check(SessionCommand command, Catalog catalog) {
     switch (command) {
-      case SessionCommand.MakeTokens names -> {
-        names.admitTo(catalog);
-        SecondLabels.requireHarmless(names.properties(), catalog);
-      }
+      case SessionCommand.MakeTokens names -> names.admitTo(catalog);
       case SessionCommand.DeclareKey _,
           SessionCommand.DeclareUnique _,
           SessionCommand.CreateIndex _ ->
@@ -57,7 +53,14 @@ public final class CatalogLimits {
   }
 
   private static boolean mayGrow(SessionCommand.AccountChange change) {
-    return change instanceof SessionCommand.ReplaceUser user && user.user() != null;
+    return switch (change) {
+      case SessionCommand.ReplaceUser user -> user.user() != null;
+      case SessionCommand.ReplaceTeam _ -> false;
+      case SessionCommand.ReplaceRole role -> role.role() != null;
+      case SessionCommand.SetPrivilege set -> set.present();
+      case SessionCommand.ReplaceProvider provider -> provider.provider() != null;
+      case SessionCommand.SetAudited set -> set.present();
+    };
   }
 
   private static ByteWriter encode(SessionCommand command, int maxBytes, String what) {

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.User;
+import keystone.model.access.Action;
 import keystone.proxy.access.Audit;
 import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.retry.WaitEnded;
@@ -138,7 +138,7 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
   }
 
   private void require(String action) {
-    client.caller().clearance().require(User.Role.ADMIN, action);
+    client.caller().clearance().require(Action.ALL_DBMS_PRIVILEGES, action);
     client.caller().calls().requireWritable();
   }
 

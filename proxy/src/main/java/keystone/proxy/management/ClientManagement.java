@@ -8,9 +8,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
-import keystone.model.catalog.User;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Clearance;
@@ -45,6 +45,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   @Override
   public boolean changeSchema(SchemaCommand command) {
+    rights().require(Action.ALL_DBMS_PRIVILEGES, "change the schema");
     try (Administration administration = services.administer()) {
       return new SchemaChanges(administration, attempt.draft()).add(command);
     }
@@ -91,7 +92,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   @Override
   public List<OpenTransaction> transactions() {
-    boolean all = rights().seesOthers();
+    boolean all = rights().uses(Action.TRANSACTION_MANAGEMENT, "see other users' transactions");
     return services.roster().list().stream()
         .filter(open -> all || open.user().equals(caller.identity().user()))
         .toList();
@@ -150,7 +151,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   }
 
   private void changeTime(List<?> call, Function<ExpiryChanges, CatalogEdit> plan) {
-    rights().require(User.Role.ADMIN, "change the schema");
+    rights().require(Action.ALL_DBMS_PRIVILEGES, "change the schema");
     edit(
         call,
         draft -> {

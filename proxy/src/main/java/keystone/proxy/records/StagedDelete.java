@@ -34,9 +34,6 @@ import keystone.wire.directory.SessionCommand;
 public final class StagedDelete {
   private static final int BATCH_EDGES = 16_384;
 
-  /** The read of the first batch. */
-  public static final ReadSpec SOME_EDGES = edgesIn(IdRange.ALL, BATCH_EDGES);
-
   private final VertexId vertex;
 
   /** What one transaction did, and which edges the next one reads. */

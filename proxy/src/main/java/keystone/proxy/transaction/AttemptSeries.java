@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.proxy.access.Identity;
-import keystone.proxy.access.Rights;
 import keystone.proxy.access.RightsWatch;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.Attempt;
@@ -32,6 +30,7 @@ import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
+import keystone.query.PreparedStatement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -306,7 +305,8 @@ final class AttemptSeries {
     Administration.requireFormed(snapshot);
     meter.start();
     if (idempotencyKey != null) {
-      Rights.of(client.identity(), snapshot.catalog()).require(User.Role.WRITE, "write");
+      client.reviewRights();
+      client.clearance().admit(PreparedStatement.Kind.WRITE);
       idempotencyKey.requireUnused(fresh);
     }
     history.replay(fresh);

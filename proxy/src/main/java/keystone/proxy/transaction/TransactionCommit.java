@@ -46,7 +46,7 @@ final class TransactionCommit {
     client.calls().requireNoneLeftOut();
     if (writes) {
       // The prepare may have taken long.
-      attempt.checkWrites(pending.changes());
+      attempts.client.reviewRights();
     }
     if (writes || attempt.changesCatalog()) {
       attempts.noteVersion(

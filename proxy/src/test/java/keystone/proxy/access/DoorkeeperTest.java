@@ -49,7 +49,7 @@ class DoorkeeperTest {
 
   private static Catalog withUser(String name, String password) {
     Catalog empty = Catalog.EMPTY;
-    User user = new User(name, name, Passwords.hash(password), User.Role.ADMIN, null, null);
+    User user = new User(name, name, Passwords.hash(password), List.of("admin"));
     return new Catalog(
         1,
         0,
@@ -66,7 +66,8 @@ class DoorkeeperTest {
         0,
         List.of(),
         empty.fenceHistory(),
-        empty.feed());
+        empty.feed(),
+        empty.access());
   }
 
   private static Identity signIn(boolean exposed) {

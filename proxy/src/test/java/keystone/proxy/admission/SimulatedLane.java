@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
+import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.FenceHistory;
@@ -84,7 +85,8 @@ final class SimulatedLane {
                 0,
                 List.of(),
                 FenceHistory.NONE,
-                Feed.OFF),
+                Feed.OFF,
+                AccessPolicy.INITIAL),
             proxies);
   }
 

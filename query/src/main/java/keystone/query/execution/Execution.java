@@ -91,6 +91,15 @@ public final class Execution implements Environment, AutoCloseable {
     return profile == null ? read : profile.watch(read, input);
   }
 
+  /** As {@link Graph#openUnfiltered}. */
+  public Read openUnfiltered(ReadSpec spec, ReadInput input, Guess likely) {
+    if (!graph.visibility().hidesAnything()) {
+      return open(spec, input, likely);
+    }
+    graph.writes().noteRead(spec, input.vertices());
+    return graph.openUnfiltered(spec, input, likely);
+  }
+
   /**
    * Runs tasks that only read, and need nothing of each other, so that their reads share rounds.
    * PROFILE runs them one after another, to tell whose reads are whose.

@@ -18,6 +18,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.value.EdgeValue;
+import keystone.query.graph.WriteGuard;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Mutations {
   private final Execution execution;
   private final Entities entities;
   private final WriteSet writes;
+  private final WriteGuard guard;
   private final UniqueValues unique;
   private final ExpiredWrites expired;
   private final long[] counts = new long[COUNTERS.length];
@@ -49,6 +51,7 @@ public final class Mutations {
     this.execution = execution;
     this.entities = execution.entities();
     this.writes = execution.graph().writes();
+    this.guard = execution.graph().writeGuard();
     this.unique = new UniqueValues(execution);
     this.expired = new ExpiredWrites(execution);
   }
@@ -59,6 +62,7 @@ public final class Mutations {
 
   /** Lets expressions read a vertex that {@link #createVertex} is about to be called for. */
   public void announceVertex(VertexId vertex, PropertyMap row) {
+    guard.creating(vertex, row);
     if (halvesLeft.containsKey(vertex)) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
@@ -127,6 +131,7 @@ public final class Mutations {
     if (entities.isDeleted(edge.start()) || entities.isDeleted(edge.end())) {
       throw Entities.deleted("node");
     }
+    guard.creating(edge);
     writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), edge.properties());
     expired.note(edge, edge.properties());
     noteIfKeyless(edge.start(), edge);
@@ -146,10 +151,12 @@ public final class Mutations {
     if (entities.isDeleted(vertex)) {
       return;
     }
+    guard.updating(vertex, entities::labels, patch);
     PropertyMap stored = withoutKey(vertex, patch, replace);
     count(Counter.PROPERTIES_SET, patch.size() - stored.size());
     if (replace || removesAny(stored)) {
       stored = effective(entities.row(vertex), stored, property -> replace && !isHidden(property));
+      guard.updating(vertex, entities::labels, stored);
     }
     if (stored.size() == 0) {
       writes.noteLock();
@@ -167,11 +174,12 @@ public final class Mutations {
     }
     PropertyMap before = entities.row(edge);
     PropertyMap changes = effective(before, patch, _ -> replace);
+    guard.updating(edge, patch.then(changes));
     if (changes.size() == 0) {
       writes.noteLock();
     }
     PropertyMap after = before.patched(changes);
-    writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
+    writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after.unredacted());
     entities.changed(edge, after);
     expired.note(edge, before, after);
     count(Counter.PROPERTIES_SET, changes.size());
@@ -183,6 +191,7 @@ public final class Mutations {
     String carrier = execution.catalog().labels().name(vertex.label());
     PropertyMap patch = PropertyMap.EMPTY;
     for (String label : labels) {
+      guard.relabelling(vertex, label, present);
       if (entities.labels(vertex).contains(label) != present) {
         LabelMarks.requireNoKey(label, execution.catalog());
         patch =
@@ -201,6 +210,7 @@ public final class Mutations {
   /** Deletes an edge, unless this statement already has. */
   public void delete(EdgeValue edge) {
     if (entities.markDeleted(edge)) {
+      guard.deleting(edge);
       writes.deleteEdge(edge.start(), edge.type(), edge.end(), edge.id());
       halvesLeft.computeIfPresent(edge.start(), (_, left) -> left == 1 ? null : left - 1);
       halvesLeft.computeIfPresent(edge.end(), (_, left) -> left == 1 ? null : left - 1);
@@ -215,7 +225,7 @@ public final class Mutations {
    */
   public void delete(VertexId vertex, long halves) {
     unique.changing(vertex);
-    if (entities.markDeleted(vertex)) {
+    if (markDeleted(vertex)) {
       expired.takeAt(vertex).forEach(this::delete);
       writes.deleteVertex(vertex);
       if (halves > 0) {
@@ -227,7 +237,8 @@ public final class Mutations {
 
   /** Has a vertex and all its edges deleted after the statement commits. */
   public void deleteInStages(VertexId vertex) {
-    if (entities.markDeleted(vertex)) {
+    if (markDeleted(vertex)) {
+      guard.deletingAnyEdge();
       expired.takeAt(vertex).forEach(this::delete);
       execution.graph().deleteInStages(vertex);
       count(Counter.NODES_DELETED, 1);
@@ -257,6 +268,13 @@ public final class Mutations {
       }
     }
     return counters;
+  }
+
+  private boolean markDeleted(VertexId vertex) {
+    if (!entities.isDeleted(vertex)) {
+      guard.deleting(vertex, entities::labels);
+    }
+    return entities.markDeleted(vertex);
   }
 
   private void noteIfKeyless(VertexId end, EdgeValue edge) {

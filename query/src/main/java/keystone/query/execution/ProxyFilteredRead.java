@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
-import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -60,7 +59,8 @@ final class ProxyFilteredRead implements Read {
         sent.add(new Filter(filter.property(), Comparison.IS_NOT_NULL, null));
       }
     }
-    read = open.apply(unlimited(spec, sent, withTestedValues()));
+    // A limit would be used up by rows that are dropped here.
+    read = open.apply(spec.with(sent, spec.limit().unbounded(), withTestedValues()));
   }
 
   static boolean isNeededFor(ReadSpec spec) {
@@ -100,30 +100,6 @@ final class ProxyFilteredRead implements Read {
         false);
   }
 
-  /** A limit would be used up by rows that are dropped here. */
-  private static ReadSpec unlimited(ReadSpec spec, List<Filter> filters, Projection projection) {
-    Limit limit = spec.limit().unbounded();
-    return switch (spec) {
-      case ReadSpec.Fetch _ -> new ReadSpec.Fetch(filters, projection);
-      case ReadSpec.Scan scan -> new ReadSpec.Scan(scan.label(), filters, limit, projection);
-      case ReadSpec.EdgeScan scan ->
-          new ReadSpec.EdgeScan(
-              scan.type(), scan.starts(), filters, limit, projection, scan.expiries());
-      case ReadSpec.Expand hop ->
-          new ReadSpec.Expand(
-              hop.outgoing(),
-              hop.incoming(),
-              hop.types(),
-              hop.farLabel(),
-              filters,
-              hop.bound(),
-              hop.farEnds(),
-              limit,
-              projection,
-              hop.expiries());
-    };
-  }
-
   @Override
   public @Nullable Rows next() {
     for (Rows all = read.next(); all != null; all = read.next()) {
@@ -147,7 +123,7 @@ final class ProxyFilteredRead implements Read {
       int count = 0;
       for (int row = all.start(group); row < all.end(group); row++) {
         if (passes(all, group, row)) {
-          copy(all, row, passed);
+          passed.addFrom(all, row, wanted, _ -> true);
           count++;
         }
       }
@@ -170,27 +146,6 @@ final class ProxyFilteredRead implements Read {
       }
     }
     return true;
-  }
-
-  private void copy(Rows all, int row, Rows to) {
-    if (wanted.countOnly()) {
-      return;
-    }
-    if (wanted.vertices()) {
-      to.vertices().addFrom(all.vertices(), row);
-    }
-    if (wanted.edgeIds()) {
-      to.edgeIds().addFrom(all.edgeIds(), row);
-    }
-    for (int i = 0; i < wanted.properties().length; i++) {
-      to.property(i).addFrom(all.property(i), row);
-    }
-    if (wanted.wholeRows()) {
-      to.wholeRows().add(all.wholeRows().get(row));
-    }
-    if (all.hasStarts()) {
-      to.starts().addFrom(all.starts(), row);
-    }
   }
 
   @Override

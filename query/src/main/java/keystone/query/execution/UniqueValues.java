@@ -140,11 +140,7 @@ public final class UniqueValues {
                 .forEach(taken::add);
           }
         });
-    if (!taken.isEmpty()) {
-      // Either outcome would tell whether a value is in use, to one who may not write it.
-      execution.graph().requireWritesAllowed(taken.stream().map(Claim::owner).toList());
-    }
-    EntryTable entries = new EntryTable(execution::open, execution.graph().writes());
+    EntryTable entries = new EntryTable(execution::openUnfiltered, execution.graph().writes());
     inBatches(released, entries::release);
     inBatches(
         taken,
@@ -171,7 +167,7 @@ public final class UniqueValues {
     Entities entities = execution.entities();
     return entities.isDeleted(vertex)
         ? List.of()
-        : EntryTable.claimsOf(vertex, entities.row(vertex), coversOf(vertex));
+        : EntryTable.claimsOf(vertex, entities.row(vertex).unredacted(), coversOf(vertex));
   }
 
   private List<UniqueCover> coversOf(VertexId vertex) {
@@ -204,7 +200,14 @@ public final class UniqueValues {
         GqlStatus.NOT_UNIQUE,
         "A node already exists with %s, which the constraint `%s` forbids"
             .formatted(
-                EntryTable.describe(claim.unique(), claim.values(), execution.catalog()),
+                mayBeShown(claim)
+                    ? EntryTable.describe(claim.unique(), claim.values(), execution.catalog())
+                    : "the same values",
                 claim.unique().name()));
+  }
+
+  private boolean mayBeShown(Claim claim) {
+    return claim.unique().properties().stream()
+        .allMatch(property -> execution.entities().property(claim.owner(), property) != null);
   }
 }

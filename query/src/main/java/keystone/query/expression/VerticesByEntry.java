@@ -35,8 +35,6 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
   @Override
   public Column evaluate(Batch batch, Execution execution) {
 
-    // An entry tells that a value is in use, even if its owner is never read.
-    labels.stream().forEach(execution.graph()::requireReadable);
     Column[] values = Evaluator.evaluateAll(choices, batch, execution);
     ValueColumn entries = new ValueColumn(batch.size());
     Set<VertexId> all = new LinkedHashSet<>();

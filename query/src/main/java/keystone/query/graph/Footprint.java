@@ -184,7 +184,8 @@ public final class Footprint {
           own(OBJECT_BYTES + SLOT_BYTES) + (long) range.size() * (SLOT_BYTES + NUMBER_BYTES);
       case List<?> list -> own(ofList(list.size())) + addAll(list);
       case Map<?, ?> map -> own(ofMap(map.size())) + addAll(map.keySet()) + addAll(map.values());
-      case PropertyMap map -> {
+      case PropertyMap shown -> {
+        PropertyMap map = shown.unredacted();
         long bytes = own(ofList(map.size()) + SLOT_BYTES);
         for (int i = 0; i < map.size(); i++) {
           bytes += add(map.valueAt(i));

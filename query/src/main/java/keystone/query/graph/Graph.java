@@ -1,7 +1,6 @@
 package keystone.query.graph;
 
 import java.time.Instant;
-import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
@@ -50,19 +49,22 @@ public interface Graph {
     return open(spec, input);
   }
 
-  /** Throws if the user may not read the vertices of an identifying label. */
-  default void requireReadable(int label) {}
-
   /**
-   * The marks that would keep the user from these identifying labels, though no vertex has them. A
-   * plan must leave them out.
+   * As {@link #open}, but with what is hidden from the user. It is for the checks that keep the
+   * graph sound, and its rows must not reach the user.
    */
-  default List<LabelMarks.Mark> idleMarks(BitSet labels) {
-    return List.of();
+  default Read openUnfiltered(ReadSpec spec, ReadInput input, Guess guess) {
+    return open(spec, input, guess);
   }
 
-  /** Throws now if the user may not make the changes to these vertices, as the commit would. */
-  default void requireWritesAllowed(List<VertexId> vertices) {}
+  /** What the user may see now. {@link #open} leaves out the rest. */
+  default Visibility visibility() {
+    return Visibility.ALL;
+  }
+
+  default WriteGuard writeGuard() {
+    return WriteGuard.NONE;
+  }
 
   /** The transaction's buffered changes. The same object for all of its statements. */
   WriteSet writes();
@@ -140,5 +142,10 @@ public interface Graph {
   /** The name that the client signed in with. Empty if there are no users. */
   default String userName() {
     return "";
+  }
+
+  /** That user's roles, but for the one that everyone has. */
+  default List<String> userRoles() {
+    return List.of();
   }
 }

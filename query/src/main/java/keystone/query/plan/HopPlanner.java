@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import keystone.cypher.ast.PathPattern;
@@ -38,7 +37,7 @@ final class HopPlanner {
     String far = link.to(reversed);
     boolean into = builder.scope.has(far);
     int farLabel = into ? ReadSpec.ANY_LABEL : predicates.labelOf(far);
-    BitSet farLabels = into ? null : testedLabels(predicates, far);
+
     List<PushedFilter> filters = predicates.takeConstant(link.name(), _ -> true);
     PushedFilter bound = into ? null : takeBound(link.name());
     int farSlot = into ? builder.vertex(far).slot() : builder.newSlot();
@@ -53,25 +52,13 @@ final class HopPlanner {
     List<EdgeSlots> distinctFrom = uniqueness.rivalsOf(link, edge);
     builder.add(
         new ExpandStep(
-            new Hop(
-                edge,
-                into,
-                farLabel,
-                farLabels,
-                filters,
-                bound,
-                distinctFrom,
-                Text.of(link, reversed))));
+            new Hop(edge, into, farLabel, filters, bound, distinctFrom, Text.of(link, reversed))));
+
     uniqueness.addEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
     if (!into) {
       builder.scope.bind(far, new Binding.Vertex(farSlot, farLabel, false));
     }
-  }
-
-  /** The identifying labels that a new node's tests allow, or null if it has no such test. */
-  static @Nullable BitSet testedLabels(Predicates predicates, String node) {
-    return predicates.labelTermsOf(node).isEmpty() ? null : predicates.possibleLabels(node);
   }
 
   private @Nullable PushedFilter takeBound(String edge) {

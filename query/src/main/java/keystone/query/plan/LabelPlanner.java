@@ -67,11 +67,6 @@ final class LabelPlanner {
     }
   }
 
-  /** Plans as if a mark had no name, since no vertex has it. */
-  void ignore(LabelMarks.Mark mark) {
-    carriersOf(mark.label()).clear(mark.carrier());
-  }
-
   private void noteMark(int carrier, String label) {
     if (!LabelMarks.hasKey(label, catalog)) {
       carriers.computeIfAbsent(label, _ -> new BitSet()).set(carrier);

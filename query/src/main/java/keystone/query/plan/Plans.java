@@ -6,7 +6,6 @@ import keystone.cypher.CheckedStatement;
 import keystone.cypher.ast.Query;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Misfits;
 import keystone.query.graph.Graph;
 import org.jspecify.annotations.Nullable;
@@ -62,20 +61,6 @@ public final class Plans {
     if (plan.asksCatalog()) {
       graph.writes().noteCatalogRead();
     }
-    return withoutMarks(graph.idleMarks(plan.matchedLabels()), plan, graph.catalog());
-  }
-
-  /** It holds only at this transaction's version, so it is not kept. */
-  private Plan withoutMarks(List<LabelMarks.Mark> idle, Plan usual, Catalog catalog) {
-    if (idle.isEmpty()) {
-      return usual;
-    }
-    return Plan.withPageOrder(
-        () -> {
-          PlanContext context = contexts.apply(catalog);
-          idle.forEach(context.labels::ignore);
-          return context;
-        },
-        clauses);
+    return plan;
   }
 }

@@ -17,7 +17,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
-import keystone.model.read.Wanted;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
 import keystone.query.expression.Call;
@@ -91,14 +90,10 @@ final class ScanPlanner {
         label <= Catalog.UNLABELLED ? node : node + ":" + context.catalog.labels().name(label);
     VertexRead read = builder.newRead(name, builder.newSlot());
     read.mustPass(filters);
-    Wanted wanted =
-        Wanted.labelled(
-            label == ReadSpec.ANY_LABEL ? HopPlanner.testedLabels(predicates, node) : null);
+
     builder.add(
         new ScanStep(
-            new ScannedVertices(label, read, wanted),
-            join,
-            context.indexes(false, label, Index::ready)));
+            new ScannedVertices(label, read), join, context.indexes(false, label, Index::ready)));
     builder.scope.bind(node, new Binding.Vertex(read.slot(), label, false));
   }
 
@@ -112,8 +107,7 @@ final class ScanPlanner {
     int start = builder.newSlot();
     int end = builder.newSlot();
     EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
-    Scanned edges =
-        new ScannedEdges(Text.of(link, false), edge, filters, endsOf(link, syntax.arrow()));
+    Scanned edges = new ScannedEdges(Text.of(link, false), edge, filters);
     builder.add(new ScanStep(edges, join, context.indexes(true, types[0], Index::ready)));
     uniqueness.addScannedEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
@@ -124,20 +118,6 @@ final class ScanPlanner {
       bindVertex(link.from(reversed), start);
       bindVertex(link.to(reversed), end);
     }
-  }
-
-  private Wanted endsOf(Link link, PathPattern.Arrow arrow) {
-    boolean reversed = arrow == PathPattern.Arrow.LEFT;
-    BitSet starts = HopPlanner.testedLabels(predicates, link.from(reversed));
-    BitSet ends = HopPlanner.testedLabels(predicates, link.to(reversed));
-    if (starts == null || ends == null) {
-      return Wanted.EVERYTHING;
-    }
-    if (arrow == PathPattern.Arrow.EITHER) {
-      starts.or(ends);
-      ends.or(starts);
-    }
-    return new Wanted(starts, ends, false);
   }
 
   /** An undirected link matches each edge from each of its ends, and a self-loop once. */

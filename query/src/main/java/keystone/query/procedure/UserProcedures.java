@@ -2,9 +2,9 @@ package keystone.query.procedure;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
+import keystone.model.access.Role;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class UserProcedures {
               call -> Stream.of(List.of(userName(call), roles(call), List.of()))),
           Definition.of(
               Access.READ,
-              "keystone.users() (user: STRING, team: STRING, role: STRING,"
+              "keystone.users() (user: STRING, team: STRING, role: STRING OR NULL,"
                   + " labels: LIST<STRING> OR NULL, types: LIST<STRING> OR NULL)",
               "The users and their rights.",
               call -> call.management().users().list().stream().map(UserProcedures::user)),
@@ -64,15 +64,14 @@ final class UserProcedures {
   }
 
   private static List<String> roles(Call call) {
-    User user = call.execution().catalog().user(userName(call));
-    return user == null ? List.of() : List.of(user.role().name().toLowerCase(Locale.ROOT));
+    return call.execution().graph().userRoles();
   }
 
   private static List<?> user(User user) {
     return Arrays.<@Nullable Object>asList(
         user.name(),
         user.team(),
-        user.role().name().toLowerCase(Locale.ROOT),
+        Role.FIXED.reversed().stream().filter(user.roles()::contains).findFirst().orElse(null),
         user.labels(),
         user.types());
   }

@@ -2,11 +2,9 @@ package keystone.query.read;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.TimeProperty;
-import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
@@ -14,7 +12,6 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -59,17 +56,7 @@ final class Expansion {
     this.needed = needed;
     this.batch = batch;
     this.sources = sources;
-    this.input = sources.input().wanting(wanted());
-  }
-
-  private Wanted wanted() {
-    if (hop.into() || hop.farLabel() != ReadSpec.ANY_LABEL) {
-      return Wanted.EVERYTHING;
-    }
-    // Far ends and ids may be read all the same, to tell self-loops and repeats.
-    return needed.isAnonymous() && hop.filters().isEmpty() && hop.bound() == null
-        ? Wanted.DEGREES
-        : Wanted.labelled(hop.farLabels());
+    this.input = sources.input();
   }
 
   /** Returns false if no more rows are wanted. */
@@ -124,12 +111,11 @@ final class Expansion {
     if (pairs.size() < few.size() * PAIRS_WORTH_COUNTING) {
       return true;
     }
-    BitSet otherLabels = labelsOf(pairs.side(!farSide).vertices());
-    long edges = degree(few, farSide, otherLabels);
+    long edges = degree(few, farSide);
     wholeLists = edges <= (long) pairs.size() * EDGES_PER_LOOKUP;
     if (wholeLists) {
       reversed = farSide;
-      input = ReadInput.of(few.vertices()).wanting(Wanted.labelled(otherLabels));
+      input = ReadInput.of(few.vertices());
       // Whichever is smaller travels: the lists to the proxy, or the other side to the lists.
       farEnds = edges > 2L * pairs.side(!farSide).size() ? pairs.side(!farSide) : null;
     } else if (!farSide) {
@@ -139,15 +125,7 @@ final class Expansion {
     return edges > 0;
   }
 
-  private static BitSet labelsOf(VertexColumn vertices) {
-    BitSet labels = new BitSet();
-    for (int row = 0; row < vertices.size(); row++) {
-      labels.set(vertices.label(row));
-    }
-    return labels;
-  }
-
-  private long degree(VertexSet vertices, boolean farSide, BitSet otherLabels) {
+  private long degree(VertexSet vertices, boolean farSide) {
     EdgeSlots edge = hop.edge();
     ReadSpec spec =
         new ReadSpec.Expand(
@@ -160,9 +138,7 @@ final class Expansion {
             null,
             Limit.NONE,
             Projection.COUNT);
-    ReadInput counted =
-        ReadInput.of(vertices.vertices()).wanting(new Wanted(null, otherLabels, true));
-    try (Read read = execution.open(spec, counted)) {
+    try (Read read = execution.open(spec, ReadInput.of(vertices.vertices()))) {
       long edges = 0;
       for (long count : Sweep.countByInput(read, vertices.size())) {
         edges += count;

@@ -22,11 +22,6 @@ record HopOutput(
 
   /** Whether only the number of edges matters. */
   boolean isEmpty() {
-    return isAnonymous() && !type && !direction;
-  }
-
-  /** Whether only the number of edges of each type and direction matters. */
-  boolean isAnonymous() {
-    return !far && !id && !wholeRow && propertyCount == 0;
+    return !far && !id && !wholeRow && propertyCount == 0 && !type && !direction;
   }
 }

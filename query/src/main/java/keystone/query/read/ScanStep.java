@@ -109,7 +109,7 @@ public final class ScanStep extends StreamingStep {
     try (Read read =
         execution.open(
             scanned.spec(execution, filters, limit.withStable(stable), tokens, countOnly),
-            ReadInput.NONE.wanting(scanned.wanted()))) {
+            ReadInput.NONE)) {
       if (countOnly) {
         long[] count = Sweep.countByInput(read, 1);
         return Sweep.emitCounts(batch, new int[batch.size()], batch.weights(), count, next);

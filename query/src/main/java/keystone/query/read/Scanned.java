@@ -5,7 +5,6 @@ import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -22,8 +21,6 @@ public sealed interface Scanned permits ScannedVertices, ScannedEdges {
   /** The read, given its filters and the tokens of its properties. */
   ReadSpec spec(
       Execution execution, List<Filter> filters, Limit limit, int[] tokens, boolean countOnly);
-
-  Wanted wanted();
 
   /** Given a batch with the chunks' properties, adds the slots that {@link #define} returned. */
   void complete(Execution execution, List<Rows> chunks, int[] tokens, Batch found);

@@ -10,7 +10,6 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.batch.ColumnBuilder;
 import keystone.query.batch.Columns;
@@ -22,12 +21,11 @@ public final class ScannedEdges implements Scanned {
   private final String name;
   private final EdgeSlots edge;
   private final List<PushedFilter> filters;
-  private final Wanted wanted;
+
   private IntList live = IntList.of();
 
   /** Takes an outgoing edge of one type. The name is only for EXPLAIN. */
-  public ScannedEdges(String name, EdgeSlots edge, List<PushedFilter> filters, Wanted wanted) {
-    this.wanted = wanted;
+  public ScannedEdges(String name, EdgeSlots edge, List<PushedFilter> filters) {
     this.name = name;
     this.edge = edge;
     this.filters = filters;
@@ -41,11 +39,6 @@ public final class ScannedEdges implements Scanned {
   @Override
   public List<PushedFilter> filters() {
     return filters;
-  }
-
-  @Override
-  public Wanted wanted() {
-    return wanted;
   }
 
   @Override

@@ -7,7 +7,6 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -16,11 +15,10 @@ import keystone.query.execution.Execution;
 public final class ScannedVertices implements Scanned {
   private final int label;
   private final VertexRead target;
-  private final Wanted wanted;
+
   private boolean verticesNeeded;
 
-  public ScannedVertices(int label, VertexRead target, Wanted wanted) {
-    this.wanted = wanted;
+  public ScannedVertices(int label, VertexRead target) {
     this.label = label;
     this.target = target;
   }
@@ -33,11 +31,6 @@ public final class ScannedVertices implements Scanned {
   @Override
   public List<PushedFilter> filters() {
     return target.filters();
-  }
-
-  @Override
-  public Wanted wanted() {
-    return wanted;
   }
 
   @Override

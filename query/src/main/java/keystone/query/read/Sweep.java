@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Takes a read's chunks several at a time. Nodes answer separately; handling their answers together
  * keeps the next hop to one round, and the bounds on rows and bytes keep a huge list streaming.
  */
-final class Sweep {
+public final class Sweep {
   /** How much of a read a step takes before it passes rows on. */
   static final long ENOUGH_BYTES = 16 << 20;
 
@@ -67,7 +67,7 @@ final class Sweep {
   }
 
   /** Drains a read, adding up each input's rows. */
-  static long[] countByInput(Read read, int inputs) {
+  public static long[] countByInput(Read read, int inputs) {
     long[] counts = new long[inputs];
     for (Rows rows = read.next(); rows != null; rows = read.next()) {
       for (int group = 0; group < rows.groupCount(); group++) {

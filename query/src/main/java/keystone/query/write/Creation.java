@@ -15,6 +15,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
+import keystone.model.read.Filter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
@@ -153,7 +154,7 @@ final class Creation {
   }
 
   private void apply() {
-    if (reason != Reason.MERGE_BY_KEY && !vertices.isEmpty()) {
+    if (!vertices.isEmpty() && !(reason == Reason.MERGE_BY_KEY && matchSawEveryKey())) {
       checkKeysAreFree();
     }
     WriteSet writes = execution.graph().writes();
@@ -179,6 +180,11 @@ final class Creation {
     }
   }
 
+  private boolean matchSawEveryKey() {
+    int label = vertices.keySet().iterator().next().label();
+    return execution.graph().visibility().showsAllVertices(label, Filter.KEY);
+  }
+
   private void checkKeysAreFree() {
     VertexColumn keyed = new VertexColumn(vertices.size());
     for (VertexId vertex : vertices.keySet()) {
@@ -189,7 +195,8 @@ final class Creation {
     if (keyed.size() == 0) {
       return;
     }
-    try (Read read = execution.open(ReadSpec.Fetch.EXISTENCE, ReadInput.of(keyed), Guess.ABSENT)) {
+    try (Read read =
+        execution.openUnfiltered(ReadSpec.Fetch.EXISTENCE, ReadInput.of(keyed), Guess.ABSENT)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         if (rows.groupCount() > 0) {
           throw alreadyExists(keyed.get(rows.input(0)));

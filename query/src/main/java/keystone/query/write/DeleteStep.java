@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import keystone.model.Direction;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
@@ -26,7 +28,9 @@ import keystone.query.execution.Memory;
 import keystone.query.execution.Mutations;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.query.read.Sweep;
 
 /**
  * DELETE and DETACH DELETE. One round reads the edges of all of a batch's vertices: the edges
@@ -106,6 +110,9 @@ public final class DeleteStep extends WritingStep {
     for (int row = 0; mayStage && row < halves.length; row++) {
       staged[row] = execution.graph().needsStages(vertices.get(row), halves[row]);
     }
+    if (execution.graph().visibility().hidesAnything()) {
+      requireNoHiddenEdges(execution, vertices, halves, staged);
+    }
     // Only now, because a read that is still in flight must not see the write set change.
     Mutations mutations = execution.mutations();
     for (Rows rows : chunks) {
@@ -124,6 +131,24 @@ public final class DeleteStep extends WritingStep {
       }
     }
     memory.release();
+  }
+
+  /** A user can neither delete an edge that is hidden from it, nor leave one without an end. */
+  private void requireNoHiddenEdges(
+      Execution execution, VertexColumn vertices, long[] seen, boolean[] staged) {
+    ReadSpec count = allEdges().with(List.of(), Limit.NONE, Projection.COUNT);
+    try (Read read = execution.openUnfiltered(count, ReadInput.of(vertices), Guess.NONE)) {
+      long[] stored = Sweep.countByInput(read, vertices.size());
+      for (int row = 0; row < stored.length; row++) {
+        // First, so that only one who may delete the vertex learns of its edges.
+        execution.graph().writeGuard().deleting(vertices.get(row), execution::labels);
+        if (!staged[row] && stored[row] > seen[row]) {
+          throw new KeystoneException(
+              ErrorCode.FORBIDDEN,
+              "This user may not delete a node with relationships that are hidden from it");
+        }
+      }
+    }
   }
 
   private ReadSpec allEdges() {

@@ -78,9 +78,7 @@ final class CheckpointTest {
           .isEqualTo(ErrorCode.FORBIDDEN);
     }
     cluster.run(0, root, "CALL keystone.setUser('ann', {labels: ['B']})");
-    assertThatThrownBy(() -> asOf(ann, "c", "MATCH (a:A) RETURN count(a)"))
-        .extracting(failure -> ((KeystoneException) BlobException.unwrap(failure)).code())
-        .isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(asOf(ann, "c", "MATCH (a:A) RETURN count(a)")).isEqualTo("[0]");
   }
 
   @Test

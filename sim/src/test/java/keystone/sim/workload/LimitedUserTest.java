@@ -23,12 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A limited user's statement is refused, or else answers and writes as it does on a graph without
- * the forbidden parts. One that names only permitted labels and types is never refused.
- *
- * <p>Everyone may count a vertex's edges wherever they end. So the second graph keeps each edge of
- * a permitted type at a permitted vertex, but without its properties, and ending at a stand-in of
- * its own. {@code -Drights.seeds=N} runs more users and graphs.
+ * A limited user's statement answers and writes as it does on a graph without the hidden parts.
+ * Only writes are ever refused. {@code -Drights.seeds=N} runs more users and graphs.
  */
 final class LimitedUserTest {
   private static final List<String> LABELS = List.of("Account", "Device", "Person");
@@ -109,7 +105,7 @@ final class LimitedUserTest {
       List<String> check = new ArrayList<>(List.of(text));
       check.addAll(writes ? permittedPart : List.of());
       List<String> seen = rollingBack(whole, ana, check);
-      if (source.equals(permitted) || !seen.equals(REFUSED)) {
+      if (!writes || source.equals(permitted) || !seen.equals(REFUSED)) {
         answered++;
         // In the second graph, such an id may belong to something else.
         forbiddenIds.forEach(
@@ -169,15 +165,10 @@ final class LimitedUserTest {
       int end = random.nextInt(VERTICES_PER_LABEL);
       int weight = random.nextInt(8);
       boolean permitted = labels.contains(from) && labels.contains(to) && types.contains(type);
-      String properties = permitted ? " {w: " + weight + "}" : all ? " {w: 99}" : "";
-      if (all || (types.contains(type) && (labels.contains(from) || labels.contains(to)))) {
+      if (all || permitted) {
         parts.add(
-            "(%s)-[:%s%s]->(%s)"
-                .formatted(
-                    all || labels.contains(from) ? from + start : ":StandIn",
-                    type,
-                    properties,
-                    all || labels.contains(to) ? to + end : ":StandIn"));
+            "(%s%d)-[:%s {w: %d}]->(%s%d)"
+                .formatted(from, start, type, permitted ? weight : 99, to, end));
       }
     }
     cluster.run(0, "CREATE " + String.join(", ", parts));

@@ -50,31 +50,12 @@ final class SecondLabelRightsTest {
   }
 
   @Test
-  void aNewPairThatWouldShutAUserOutIsRefused() {
+  void aSecondLabelDoesNotWidenAUsersOwnLimits() {
     Identity bob = writer("bob", "Device");
-    assertThatThrownBy(() -> run(MARK)).hasMessageContaining("both labels, or neither");
+    run(MARK);
     assertFindsDevices(bob);
     run("CALL keystone.setUser('bob', {labels: ['Device', 'Account']})");
-    run(MARK);
     assertThat(cluster.run(1, bob, "MATCH (d:Device) RETURN count(d)")).isEqualTo("[3]");
-  }
-
-  @Test
-  void anOlderPairShutsAUserOutOnlyWhileAVertexHasIt() {
-    run(MARK);
-    Identity bob = writer("bob", "Device");
-    for (String query : FINDING_ONE) {
-      assertThatThrownBy(() -> cluster.run(1, bob, query))
-          .as(query)
-          .hasMessageContaining("may not");
-    }
-    run("MATCH (a:Account) REMOVE a:Device");
-    assertFindsDevices(bob);
-    assertThatThrownBy(() -> cluster.run(1, bob, "MATCH (n:Device|Account) RETURN n"))
-        .hasMessageContaining("may not");
-    run(MARK);
-    assertThatThrownBy(() -> cluster.run(1, bob, FINDING_ONE.getFirst()))
-        .hasMessageContaining("may not");
   }
 
   @ParameterizedTest
@@ -84,16 +65,6 @@ final class SecondLabelRightsTest {
     OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
     open.run("RETURN 1");
     assertThat(open.run("CREATE (:Device {id: " + id + "})")).startsWith("FORBIDDEN");
-  }
-
-  /** Checking them all for each statement made a long transaction quadratic. */
-  @Test
-  void takingAUniqueValueLeavesTheWritesOfOtherVerticesToTheCommit() {
-    run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.email IS UNIQUE");
-    OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
-    assertThat(open.run("CREATE (:Device) RETURN 1")).isEqualTo("[1]");
-    assertThat(open.run("CREATE (:Account {id: 2, email: 'a'}) RETURN 1")).isEqualTo("[1]");
-    assertThat(open.commit()).startsWith("FORBIDDEN");
   }
 
   private void assertFindsDevices(Identity user) {

@@ -7,30 +7,42 @@ import java.util.List;
 import java.util.Objects;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.access.AccessPolicy;
+import keystone.model.access.IdentityProvider;
+import keystone.model.access.Role;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Users and teams under a series of changes: in the directory, and beforehand in the transaction
- * that makes them. A change that is refused throws, and leaves this unfit for use.
+ * Users, teams and roles under a series of changes: in the directory, and beforehand in the
+ * transaction that makes them. A change that is refused throws, and leaves this unfit for use.
  */
 public final class Accounts {
   private static final int MAX_USERS = 10_000;
   private static final int MAX_TEAMS = 10_000;
 
+  private static final int MAX_ROLES = 10_000;
+  private static final int MAX_PROVIDERS = 16;
+
   private final List<User> users;
   private final List<Team> teams;
+  private AccessPolicy access;
 
   public Accounts(Catalog catalog) {
-    this(new ArrayList<>(catalog.users()), new ArrayList<>(catalog.teams()));
+    this(new ArrayList<>(catalog.users()), new ArrayList<>(catalog.teams()), catalog.access());
   }
 
   /** Changes these lists, which are in the order of their names. */
-  public Accounts(List<User> users, List<Team> teams) {
+  public Accounts(List<User> users, List<Team> teams, AccessPolicy access) {
     this.users = users;
     this.teams = teams;
+    this.access = access;
+  }
+
+  public AccessPolicy access() {
+    return access;
   }
 
   public List<User> users() {
@@ -63,6 +75,65 @@ public final class Accounts {
     switch (change) {
       case SessionCommand.ReplaceUser user -> replaceUser(user, mayRepeat);
       case SessionCommand.ReplaceTeam team -> replaceTeam(team, mayRepeat);
+      case SessionCommand.ReplaceRole role -> replaceRole(role);
+      case SessionCommand.SetPrivilege set ->
+          access =
+              access.withRole(
+                  set.role(),
+                  existingRole(set.role()).with(set.privilege(), set.denial(), set.present()));
+      case SessionCommand.ReplaceProvider provider -> replaceProvider(provider);
+      case SessionCommand.SetAudited set -> access = access.withAudited(set.rule(), set.present());
+    }
+  }
+
+  private void replaceRole(SessionCommand.ReplaceRole change) {
+    String name = change.name();
+    Role role = change.role();
+    boolean keepsName = role != null && role.name().equals(name);
+    if (!Objects.equals(access.role(name), change.seen())
+        || (role != null && !keepsName && access.role(role.name()) != null)) {
+      throw justChanged("role");
+    }
+    access = access.withRole(name, role);
+    requireRoom(access.roles().size(), MAX_ROLES, "roles");
+    if (!keepsName) {
+      users.replaceAll(user ->
+          role != null && user.roles().contains(name) ? user.withRole(role.name(), true) : user);
+      users.replaceAll(user -> user.withRole(name, false));
+    }
+  }
+
+  private void replaceProvider(SessionCommand.ReplaceProvider change) {
+    IdentityProvider provider = change.provider();
+    if (!Objects.equals(access.provider(change.name()), change.seen())) {
+      throw justChanged("identity provider");
+    }
+    if (provider != null) {
+      provider.roles().forEach(mapping -> existingRole(mapping.gives()));
+      provider.teamNames().forEach(this::requireTeam);
+    }
+    access = access.withProvider(change.name(), provider);
+    requireRoom(access.providers().size(), MAX_PROVIDERS, "identity providers");
+  }
+
+  private Role existingRole(String name) {
+    Role role = access.role(name);
+    if (role == null) {
+      throw justChanged("role");
+    }
+    return role;
+  }
+
+  private static KeystoneException justChanged(String what) {
+    return new KeystoneException(
+        ErrorCode.CONFLICT,
+        "Someone else has just changed that " + what + ". Nothing was applied; retry");
+  }
+
+  private static void requireRoom(int count, int most, String what) {
+    if (count > most) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + most + " " + what);
     }
   }
 
@@ -70,25 +141,21 @@ public final class Accounts {
     User current = user(change.name());
     if (!Objects.equals(current, change.seen())
         && !(mayRepeat && Objects.equals(current, change.user()))) {
-      throw new KeystoneException(
-          ErrorCode.CONFLICT,
-          "Someone else has just changed that user. Nothing was applied; retry");
+      throw justChanged("user");
     }
     users.remove(current);
     if (change.user() != null) {
       users.add(change.user());
       users.sort(Comparator.comparing(User::name));
       requireTeam(change.user().team());
+      change.user().roles().forEach(this::existingRole);
     }
-    if (users.stream().noneMatch(user -> user.role() == User.Role.ADMIN)) {
+    if (users.stream().noneMatch(user -> user.roles().contains(Role.ADMIN) && !user.suspended())) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "The first user must have the role admin, and one such user must remain");
     }
-    if (users.size() > MAX_USERS) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_USERS + " users");
-    }
+    requireRoom(users.size(), MAX_USERS, "users");
   }
 
   private void replaceTeam(SessionCommand.ReplaceTeam change, boolean mayRepeat) {
@@ -101,13 +168,14 @@ public final class Accounts {
       return;
     }
     if (!change.seen().withNamesUsed(namesUsed).equals(current)) {
-      throw new KeystoneException(
-          ErrorCode.CONFLICT,
-          "Someone else has just changed that team. Nothing was applied; retry");
+      throw justChanged("team");
     }
     if (changed != null) {
       teams.set(teams.indexOf(current), changed);
-    } else if (users.stream().anyMatch(user -> user.team().equals(name))) {
+    } else if (users.stream().anyMatch(user -> user.team().equals(name))
+        || access.providers().stream()
+            .flatMap(IdentityProvider::teamNames)
+            .anyMatch(name::equals)) {
       throw new KeystoneException(ErrorCode.ARGUMENT, "The team " + name + " still has users");
     } else {
       teams.remove(current);
@@ -118,10 +186,7 @@ public final class Accounts {
     if (team(name) != null) {
       return;
     }
-    if (teams.size() >= MAX_TEAMS) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_TEAMS + " teams");
-    }
+    requireRoom(teams.size() + 1, MAX_TEAMS, "teams");
     BitSet taken = new BitSet();
     teams.forEach(team -> taken.set(team.id()));
     teams.add(Team.withDefaults(taken.nextClearBit(1), name));

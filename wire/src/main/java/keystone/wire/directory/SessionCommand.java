@@ -3,6 +3,9 @@ package keystone.wire.directory;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.TransactionId;
+import keystone.model.access.IdentityProvider;
+import keystone.model.access.Privilege;
+import keystone.model.access.Role;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.CommonValue;
@@ -349,7 +352,7 @@ public sealed interface SessionCommand {
     }
   }
 
-  /** A change of one user or team. */
+  /** A change of one user, team, role, identity provider or audit rule. */
   sealed interface AccountChange extends SessionCommand {}
 
   /**
@@ -406,10 +409,58 @@ public sealed interface SessionCommand {
       implements AccountChange {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(9);
+      out.writeByte(110);
       out.writeString(name);
       out.writeOptional(seen, User::write);
       out.writeOptional(user, User::write);
+    }
+  }
+
+  /** Likewise for a role. One with another name renames it. Its users and providers follow. */
+  record ReplaceRole(String name, @Nullable Role seen, @Nullable Role role)
+      implements AccountChange {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(111);
+      out.writeString(name);
+      out.writeOptional(seen, Role::write);
+      out.writeOptional(role, Role::write);
+    }
+  }
+
+  /** Gives a role a grant or a denial, or takes it away. */
+  record SetPrivilege(String role, Privilege privilege, boolean denial, boolean present)
+      implements AccountChange {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(112);
+      out.writeString(role);
+      privilege.write(out);
+      out.writeBoolean(denial);
+      out.writeBoolean(present);
+    }
+  }
+
+  /** Creates, changes or drops an identity provider, if it is still as the proxy saw it. */
+  record ReplaceProvider(
+      String name, @Nullable IdentityProvider seen, @Nullable IdentityProvider provider)
+      implements AccountChange {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(113);
+      out.writeString(name);
+      out.writeOptional(seen, IdentityProvider::write);
+      out.writeOptional(provider, IdentityProvider::write);
+    }
+  }
+
+  /** Adds an audit rule, or removes it. */
+  record SetAudited(Privilege rule, boolean present) implements AccountChange {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(114);
+      rule.write(out);
+      out.writeBoolean(present);
     }
   }
 
@@ -526,6 +577,22 @@ public sealed interface SessionCommand {
       case 8 -> new DropIndex(in.readString());
       case 12 -> new ReplaceTeam(Team.read(in), in.readOptional(Team::read));
       case 9 ->
+          new ReplaceUser(
+              in.readString(),
+              in.readOptional(User::readWithOneRole),
+              in.readOptional(User::readWithOneRole));
+      case 111 ->
+          new ReplaceRole(
+              in.readString(), in.readOptional(Role::read), in.readOptional(Role::read));
+      case 112 ->
+          new SetPrivilege(in.readString(), Privilege.read(in), in.readBoolean(), in.readBoolean());
+      case 113 ->
+          new ReplaceProvider(
+              in.readString(),
+              in.readOptional(IdentityProvider::read),
+              in.readOptional(IdentityProvider::read));
+      case 114 -> new SetAudited(Privilege.read(in), in.readBoolean());
+      case 110 ->
           new ReplaceUser(
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeCatalog.read(in);

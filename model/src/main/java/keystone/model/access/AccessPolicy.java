@@ -1,0 +1,91 @@
+package keystone.model.access;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's roles, identity providers and audit rules.
+ *
+ * @param roles in the order of their names
+ * @param audited the reads and writes that are logged, as {@link Action#READ} and {@link
+ *     Action#WRITE}
+ */
+public record AccessPolicy(
+    List<Role> roles, List<IdentityProvider> providers, List<Privilege> audited) {
+  /** That of a new database, and of one from before there were roles. */
+  public static final AccessPolicy INITIAL = new AccessPolicy(Role.builtIn(), List.of(), List.of());
+
+  /** The role of that name, or null. */
+  public @Nullable Role role(String name) {
+    int at =
+        Collections.binarySearch(
+            roles, new Role(name, List.of(), List.of()), Comparator.comparing(Role::name));
+    return at < 0 ? null : roles.get(at);
+  }
+
+  /** The provider of that name, or null. */
+  public @Nullable IdentityProvider provider(String name) {
+    return providers.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+  }
+
+  /** With a role, which may have another name, in place of the one of this name. Null drops it. */
+  public AccessPolicy withRole(String name, @Nullable Role role) {
+    String now = role == null ? null : role.name();
+    return new AccessPolicy(
+        replaced(roles, Role::name, name, role),
+        name.equals(now)
+            ? providers
+            : providers.stream().map(each -> each.replacingRole(name, now)).toList(),
+        audited);
+  }
+
+  public AccessPolicy withProvider(String name, @Nullable IdentityProvider provider) {
+    return new AccessPolicy(
+        roles, replaced(providers, IdentityProvider::name, name, provider), audited);
+  }
+
+  public AccessPolicy withAudited(Privilege rule, boolean present) {
+    return new AccessPolicy(roles, providers, with(audited, rule, present));
+  }
+
+  /** A list that has an item once, or not at all. */
+  public static <T> List<T> with(List<T> items, T item, boolean present) {
+    return present
+        ? Stream.concat(items.stream(), Stream.of(item)).distinct().toList()
+        : items.stream().filter(each -> !each.equals(item)).toList();
+  }
+
+  private static <T> List<T> replaced(
+      List<T> items, Function<T, String> nameOf, String name, @Nullable T item) {
+    return Stream.concat(
+            items.stream().filter(each -> !nameOf.apply(each).equals(name)),
+            Stream.ofNullable(item))
+        .sorted(Comparator.comparing(nameOf))
+        .toList();
+  }
+
+  /** The initial one is a single false, since every small change of the catalog carries it. */
+  public static AccessPolicy read(ByteReader in) {
+    return in.readBoolean()
+        ? new AccessPolicy(
+            in.readList(Role::read),
+            in.readList(IdentityProvider::read),
+            in.readList(Privilege::read))
+        : INITIAL;
+  }
+
+  public void write(ByteWriter out) {
+    out.writeBoolean(!equals(INITIAL));
+    if (!equals(INITIAL)) {
+      out.writeList(roles, Role::write);
+      out.writeList(providers, IdentityProvider::write);
+      out.writeList(audited, Privilege::write);
+    }
+  }
+}

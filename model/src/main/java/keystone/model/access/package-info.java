@@ -1,0 +1,2 @@
+/** Roles, privileges and identity providers, as the catalog stores them. */
+package keystone.model.access;

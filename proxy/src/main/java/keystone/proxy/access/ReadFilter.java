@@ -1,0 +1,201 @@
+package keystone.proxy.access;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.UniqueEntries;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Filter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.query.graph.EntryTable;
+import keystone.query.graph.Guess;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes each read answer as it would on a graph without what is hidden from the user. Every read of
+ * a statement passes here on its way to storage, so no plan can get around it.
+ *
+ * <p>A read that can meet nothing hidden goes on as it is. Hidden types and properties are taken
+ * out of any other, and what storage cannot decide is left to {@link VisibleRows}.
+ *
+ * @param storage starts reads that see everything
+ * @param checkpoint is run between chunks that give no row
+ */
+record ReadFilter(
+    VisibleGraph graph, Catalog catalog, EntryTable.Reader storage, Runnable checkpoint) {
+
+  Read open(ReadSpec spec, ReadInput input, Guess guess) {
+    return switch (spec) {
+      case ReadSpec.Fetch _ when UniqueEntries.isEntry(input.vertices().label(0)) ->
+          entries(spec, input);
+      case ReadSpec.Fetch _ ->
+          open(spec, input, guess, graph.labelsOf(input.vertices()), Shown.EMPTY, Shown.EMPTY);
+      case ReadSpec.Scan scan when UniqueEntries.isEntry(scan.label()) ->
+          throw Clearance.forbidden(
+              "read a constraint's entries, since parts of the graph are hidden from it");
+      case ReadSpec.Scan scan ->
+          open(spec, input, guess, graph.label(scan.label()), Shown.EMPTY, Shown.EMPTY);
+      case ReadSpec.Expand expand -> expand(expand, input);
+      case ReadSpec.EdgeScan scan -> {
+        Shown ends = graph.label(ReadSpec.ANY_LABEL);
+        yield open(
+            ends.hidesSome() ? scan.withStarts() : scan,
+            input,
+            guess,
+            graph.type(scan.type()),
+            ends,
+            ends);
+      }
+    };
+  }
+
+  private Read expand(ReadSpec.Expand expand, ReadInput input) {
+    Shown edges = expand.types().length == 0 ? graph.type(ReadSpec.ANY_LABEL) : Shown.EMPTY;
+    for (int type : expand.types()) {
+      edges = edges.or(graph.type(type));
+    }
+    if (edges.hidesSome() && !edges.hidesAll()) {
+      IntStream types =
+          expand.types().length == 0
+              ? IntStream.range(0, catalog.types().names().size())
+              : Arrays.stream(expand.types());
+      return expand(
+          expand.along(types.filter(graph::showsEdges).toArray(), expand.farLabel()), input);
+    }
+    VertexColumn given = expand.farEnds() != null ? expand.farEnds().vertices() : input.partners();
+    Shown far = given == null ? graph.label(expand.farLabel()) : graph.labelsOf(given);
+    return open(expand, input, Guess.NONE, edges, graph.labelsOf(input.vertices()), far);
+  }
+
+  /** Takes what shows of the read's own elements and, if they are edges, of their two ends. */
+  private Read open(ReadSpec spec, ReadInput input, Guess guess, Shown own, Shown near, Shown far) {
+    boolean dropsRows = own.hidesSome() || near.hidesSome() || far.hidesSome();
+    if (!dropsRows && readsOnlyWhatShows(spec, own)) {
+      return storage.open(spec, input, guess);
+    }
+    if (own.hidesAll()
+        || near.hidesAll()
+        || far.hidesAll()
+        || VisibleRows.neededBy(spec).anyMatch(own::never)) {
+      return Read.of(null);
+    }
+    ReadSpec blind = blindTo(own::never, spec);
+    return !dropsRows && readsOnlyWhatShows(blind, own)
+        ? storage.open(blind, input, guess)
+        : new VisibleRows(this, blind, input, own, near, far);
+  }
+
+  private static boolean readsOnlyWhatShows(ReadSpec spec, Shown own) {
+    return !spec.usesProperty(property -> !own.always(property))
+        && (!spec.projection().wholeRows() || own.alwaysWholeRows());
+  }
+
+  /** The read for elements that lack these properties, if its tests of them all pass a null. */
+  private static ReadSpec blindTo(IntPredicate hidden, ReadSpec spec) {
+    IntUnaryOperator seen = property -> hidden.test(property) ? Catalog.UNKNOWN : property;
+    Limit limit = spec.limit();
+    Projection columns = spec.projection();
+    return spec.with(
+        spec.filters().stream().filter(filter -> !hidden.test(filter.property())).toList(),
+        new Limit(
+            limit.rows(), seen.applyAsInt(limit.orderBy()), limit.descending(), limit.stable()),
+        new Projection(
+            columns.vertices(),
+            columns.edgeIds(),
+            Arrays.stream(columns.properties()).map(seen).toArray(),
+            columns.wholeRows(),
+            columns.countOnly()));
+  }
+
+  /** An entry tells that its values are in use, so it shows only if they do, on its owner. */
+  private Read entries(ReadSpec spec, ReadInput input) {
+
+    VertexColumn owners = new VertexColumn(input.size());
+    Rows all = new Rows(spec.projection(), input.size());
+    Projection whole = new Projection(false, false, spec.projection().properties(), true, false);
+    try (Read read =
+        storage.open(spec.with(spec.filters(), Limit.NONE, whole), input, Guess.NONE)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int row = 0; row < rows.groupCount(); row++) {
+          PropertyMap entry = rows.wholeRows().get(row);
+          owners.add(
+              UniqueEntries.ownerOf(
+                  entry.get(UniqueEntries.OWNER_LABEL), entry.get(UniqueEntries.OWNER_KEY)));
+          all.addFrom(rows, row, spec.projection(), ReadableProperties.ALL);
+          all.endGroup(rows.input(row), 1);
+        }
+      }
+    }
+    IntFunction<@Nullable ReadableProperties> readable = readableOf(owners);
+    Rows shown =
+        all.select(row ->
+            showsValues(
+                input.vertices().label(all.input(row)), owners.label(row), readable.apply(row)));
+    return Read.of(shown.size() == 0 ? null : shown);
+  }
+
+  private boolean showsValues(int entryLabel, int ownerLabel, @Nullable ReadableProperties owner) {
+    int key = catalog.keyProperty(ownerLabel);
+    return owner != null
+        && catalog.uniques().stream()
+            .anyMatch(unique ->
+                unique.entryLabel() == entryLabel
+                    && unique.properties().stream()
+                        .allMatch(property -> owner.test(property == key ? Filter.KEY : property)));
+  }
+
+  /**
+   * For each of these vertices, what shows of it, or null. It reads their marks if those decide.
+   */
+  IntFunction<@Nullable ReadableProperties> readableOf(VertexColumn vertices) {
+    Map<VertexId, PropertyMap> marks = new LinkedHashMap<>();
+    for (int row = 0; graph.marks().length > 0 && row < vertices.size(); row++) {
+      if (graph.label(vertices.label(row)).byMarks()) {
+        marks.put(vertices.get(row), PropertyMap.EMPTY);
+      }
+    }
+    if (marks.isEmpty()) {
+      return row -> graph.ofVertex(vertices.label(row), PropertyMap.EMPTY);
+    }
+    VertexColumn asked = VertexColumn.of(marks.keySet().toArray(VertexId[]::new));
+    ReadSpec fetch =
+        new ReadSpec.Fetch(List.of(), new Projection(false, false, graph.marks(), false, false));
+    marks.clear();
+    try (Read read = storage.open(fetch, ReadInput.of(asked), Guess.NONE)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int row = 0; row < rows.groupCount(); row++) {
+          marks.put(asked.get(rows.input(row)), marksIn(rows, row));
+        }
+      }
+    }
+    return row -> {
+      PropertyMap own =
+          graph.label(vertices.label(row)).byMarks()
+              ? marks.get(vertices.get(row))
+              : PropertyMap.EMPTY;
+      return own == null ? null : graph.ofVertex(vertices.label(row), own);
+    };
+  }
+
+  /** The marks of a row whose last columns are those of {@link VisibleGraph#marks}. */
+  PropertyMap marksIn(Rows rows, int row) {
+    @Nullable Object[] values = new Object[graph.marks().length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = rows.property(rows.propertyCount() - values.length + i).get(row);
+    }
+    return new PropertyMap(graph.marks(), values);
+  }
+}

@@ -1,0 +1,207 @@
+package keystone.proxy.access;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.model.PropertyMap;
+import keystone.model.access.Action;
+import keystone.model.access.Privilege.Target;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Tokens;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Filter;
+import keystone.model.read.ReadSpec;
+import keystone.query.graph.Visibility;
+import org.jspecify.annotations.Nullable;
+
+/** A user's rights to read, worked out for the tokens of a catalog. Immutable. */
+final class VisibleGraph implements Visibility {
+  private final Rights rights;
+  private final Catalog catalog;
+  private final List<String> namedProperties;
+  private final BitSet internalProperties = new BitSet();
+  private final List<LabelMarks.Mark> decidingMarks;
+  private final int[] markTokens;
+  private final Int2ObjectMap<Shown> labels = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Shown> types = new Int2ObjectOpenHashMap<>();
+  private final Map<Element, Shown> marked = new ConcurrentHashMap<>();
+
+  VisibleGraph(Rights rights, Catalog catalog) {
+    this.rights = rights;
+    this.catalog = catalog;
+    namedProperties = rights.properties().toList();
+    List<String> names = catalog.properties().names();
+    IntStream.range(0, names.size())
+        .filter(at -> LabelMarks.isHidden(names.get(at)))
+        .forEach(internalProperties::set);
+    Set<String> deciding = rights.decidingLabels(Rights.READS);
+    decidingMarks =
+        LabelMarks.all(catalog.labels(), catalog.properties()).stream()
+            .filter(mark -> deciding.contains(mark.label()))
+            .toList();
+    markTokens = decidingMarks.stream().mapToInt(LabelMarks.Mark::property).toArray();
+    IntStream special =
+        Stream.of(
+                rights.names(Target.NODE).mapToInt(catalog.labels()::token),
+                decidingMarks.stream().mapToInt(LabelMarks.Mark::carrier),
+                catalog.keys().stream().mapToInt(Catalog.Key::label))
+            .flatMapToInt(tokens -> tokens);
+    fill(labels, special, this::workOutLabel, Element.vertex(Rights.OTHER), catalog.labels());
+    fill(
+        types,
+        rights.names(Target.RELATIONSHIP).mapToInt(catalog.types()::token),
+        type -> workOut(Element.edge(catalog.types().name(type)), true),
+        Element.edge(Rights.OTHER),
+        catalog.types());
+  }
+
+  /** Whether it would be the same under another catalog. Names are only ever added. */
+  boolean suits(Catalog other) {
+    return other.labels().names().size() == catalog.labels().names().size()
+        && other.types().names().size() == catalog.types().names().size()
+        && other.properties().names().size() == catalog.properties().names().size()
+        && other.keys().equals(catalog.keys());
+  }
+
+  Shown label(int label) {
+    return label >= Catalog.FIRST_INTERNAL_LABEL ? Shown.ALL : labels.get(label);
+  }
+
+  Shown type(int type) {
+    return types.get(type);
+  }
+
+  Shown labelsOf(VertexColumn vertices) {
+    Shown all = Shown.EMPTY;
+    for (int row = 0; row < vertices.size(); row++) {
+      if (row == 0 || vertices.label(row) != vertices.label(row - 1)) {
+        all = all.or(label(vertices.label(row)));
+      }
+    }
+    return all;
+  }
+
+  /** The marks that {@link #ofVertex} may look at, in ascending order. */
+  int[] marks() {
+    return markTokens;
+  }
+
+  @Override
+  public boolean hidesAnything() {
+    return true;
+  }
+
+  @Override
+  public boolean showsSomeVertices(int label) {
+    return !label(label).hidesAll();
+  }
+
+  @Override
+  public boolean showsAllVertices(int label, int... properties) {
+    return showsAll(label(label), properties);
+  }
+
+  @Override
+  public boolean showsKey(int label) {
+    return label(label).always(Filter.KEY);
+  }
+
+  @Override
+  public boolean showsEdges(int type, int... properties) {
+    return showsAll(type(type), properties);
+  }
+
+  @Override
+  public boolean listsLabel(String name) {
+    return rights.allows(Action.TRAVERSE, Element.vertex(name), null);
+  }
+
+  @Override
+  public boolean listsProperty(int property) {
+    return Stream.of(label(ReadSpec.ANY_LABEL), type(ReadSpec.ANY_LABEL))
+        .flatMap(shown -> shown.cases().stream())
+        .anyMatch(readable -> readable.test(property));
+  }
+
+  @Override
+  public @Nullable ReadableProperties ofVertex(int label, PropertyMap row) {
+    Shown shown = label(label);
+    if (shown.byMarks()) {
+      Element vertex = Element.vertex(catalog.labels().name(label));
+      for (LabelMarks.Mark mark : decidingMarks) {
+        vertex = row.get(mark.property()) == null ? vertex : vertex.marked(mark.label());
+      }
+      shown = marked.computeIfAbsent(vertex, each -> workOut(each, showsKey(label)));
+    }
+    return shown.cases().isEmpty() ? null : shown.cases().getFirst();
+  }
+
+  private static boolean showsAll(Shown shown, int[] properties) {
+    return !shown.hidesSome() && Arrays.stream(properties).allMatch(shown::always);
+  }
+
+  private void fill(
+      Int2ObjectMap<Shown> table,
+      IntStream special,
+      IntFunction<Shown> workOut,
+      Element other,
+      Tokens all) {
+    special
+        .filter(token -> token != Catalog.UNKNOWN)
+        .distinct()
+        .forEach(token -> table.put(token, workOut.apply(token)));
+    table.defaultReturnValue(workOut(other, true));
+    Shown others = table.size() < all.names().size() ? table.defaultReturnValue() : Shown.EMPTY;
+    table.put(ReadSpec.ANY_LABEL, table.values().stream().reduce(others, Shown::or));
+    table.put(Catalog.UNKNOWN, Shown.EMPTY);
+  }
+
+  /**
+   * A key is in each id, which is all that a plan has of most vertices, so all of them show it or
+   * none.
+   */
+  private Shown workOutLabel(int label) {
+    List<Element> variants =
+        Element.vertex(catalog.labels().name(label))
+            .variants(
+                decidingMarks.stream()
+                    .filter(mark -> mark.carrier() == label)
+                    .map(LabelMarks.Mark::label)
+                    .toList());
+    int key = catalog.keyProperty(label);
+    boolean showsKey =
+        key == Catalog.UNKNOWN
+            || variants.stream()
+                .filter(vertex -> rights.allows(Action.TRAVERSE, vertex, null))
+                .allMatch(
+                    vertex -> rights.allows(Action.READ, vertex, catalog.properties().name(key)));
+    Shown all =
+        variants.stream().map(vertex -> workOut(vertex, showsKey)).reduce(Shown.EMPTY, Shown::or);
+    return new Shown(
+        all.cases(), all.hidesSome(), all.cases().size() + (all.hidesSome() ? 1 : 0) > 1);
+  }
+
+  private Shown workOut(Element element, boolean showsKey) {
+    if (!rights.allows(Action.TRAVERSE, element, null)) {
+      return Shown.of(null);
+    }
+    boolean others = rights.allows(Action.READ, element, Rights.OTHER);
+    BitSet exceptions = others ? new BitSet() : (BitSet) internalProperties.clone();
+    for (String name : namedProperties) {
+      int property = catalog.properties().token(name);
+      if (property != Catalog.UNKNOWN && rights.allows(Action.READ, element, name) != others) {
+        exceptions.set(property);
+      }
+    }
+    return Shown.of(new ReadableProperties(others, exceptions, showsKey));
+  }
+}

@@ -1,0 +1,156 @@
+package keystone.proxy.access;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.model.PropertyMap;
+import keystone.model.catalog.Catalog;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Filter;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.query.graph.Guess;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read that can meet both hidden and visible data. Storage is asked for rows in place of counts,
+ * without a limit, and with what is needed to judge each one. For PROFILE it reports no requests,
+ * whose number would tell of the hidden rows.
+ */
+final class VisibleRows implements Read {
+  private final ReadFilter filter;
+  private final ReadSpec spec;
+  private final VertexColumn inputs;
+  private final Shown own;
+  private final Shown near;
+  private final Shown far;
+  private final int[] needed;
+
+  /** Those that an element passes where its property is hidden, which storage does not know. */
+  private final List<Filter> kept = new ArrayList<>(0);
+
+  private final Read read;
+
+  VisibleRows(ReadFilter filter, ReadSpec spec, ReadInput input, Shown own, Shown near, Shown far) {
+    this.filter = filter;
+    this.spec = spec;
+    this.inputs = input.vertices();
+    this.own = own;
+    this.near = near;
+    this.far = far;
+    needed = neededBy(spec).filter(property -> !own.always(property)).toArray();
+    Projection wanted = spec.projection();
+    IntArrayList columns = new IntArrayList(wanted.properties());
+    List<Filter> sent = new ArrayList<>();
+    for (Filter test : spec.filters()) {
+      (own.always(test.property()) || !passesNull(test) ? sent : kept).add(test);
+    }
+    kept.forEach(
+        test -> columns.add(test.property() == Filter.KEY ? Catalog.UNKNOWN : test.property()));
+    if (own.byMarks()) {
+      columns.addElements(columns.size(), filter.graph().marks());
+    }
+    boolean vertices = wanted.vertices() || far.hidesSome() || spec instanceof ReadSpec.Scan;
+    Projection asked =
+        new Projection(vertices, wanted.edgeIds(), columns.toIntArray(), wanted.wholeRows(), false);
+    read =
+        filter.storage().open(spec.with(sent, spec.limit().unbounded(), asked), input, Guess.NONE);
+  }
+
+  /** The properties without which no element passes a read's tests. */
+  static IntStream neededBy(ReadSpec spec) {
+    Filter bound = spec instanceof ReadSpec.Expand expand ? expand.bound() : null;
+    return Stream.concat(
+            spec.filters().stream().filter(test -> !passesNull(test)), Stream.ofNullable(bound))
+        .mapToInt(Filter::property);
+  }
+
+  private static boolean passesNull(Filter test) {
+    return test.comparison().test(null, test.operand());
+  }
+
+  @Override
+  public @Nullable Rows next() {
+    for (Rows all = read.next(); all != null; all = read.next()) {
+      Rows shown = shownOf(all);
+      if (shown.groupCount() > 0) {
+        return shown;
+      }
+      filter.checkpoint().run();
+    }
+    return null;
+  }
+
+  private Rows shownOf(Rows all) {
+    IntPredicate farShows = far.hidesSome() ? shows(all.vertices()) : _ -> true;
+    IntPredicate nearShows =
+        near.hidesSome() ? shows(spec.isScan() ? all.starts() : inputsOf(all)) : _ -> true;
+    Rows shown = new Rows(spec.projection(), all.size());
+    for (int group = 0; group < all.groupCount(); group++) {
+      int count = 0;
+      for (int row = all.start(group); row < all.end(group); row++) {
+        ReadableProperties readable =
+            farShows.test(row) && nearShows.test(spec.isScan() ? row : group)
+                ? readableOf(all, group, row)
+                : null;
+        if (readable != null && passes(all, group, row, readable)) {
+          shown.addFrom(all, row, spec.projection(), readable);
+          count++;
+        }
+      }
+      shown.endGroup(all.input(group), all.type(group), all.direction(group), count);
+    }
+    return shown;
+  }
+
+  private IntPredicate shows(VertexColumn vertices) {
+    IntFunction<@Nullable ReadableProperties> readable = filter.readableOf(vertices);
+    return at -> readable.apply(at) != null;
+  }
+
+  private VertexColumn inputsOf(Rows all) {
+    return inputs.gather(
+        IntStream.range(0, all.groupCount()).map(all::input).toArray(), all.groupCount());
+  }
+
+  private @Nullable ReadableProperties readableOf(Rows all, int group, int row) {
+    PropertyMap marks = own.byMarks() ? filter.marksIn(all, row) : PropertyMap.EMPTY;
+    return switch (spec) {
+      case ReadSpec.Fetch _ -> filter.graph().ofVertex(inputs.label(all.input(group)), marks);
+      case ReadSpec.Scan _ -> filter.graph().ofVertex(all.vertices().label(row), marks);
+      case ReadSpec.Expand _ -> filter.graph().type(all.type(group)).cases().getFirst();
+      case ReadSpec.EdgeScan _ -> own.cases().getFirst();
+    };
+  }
+
+  private boolean passes(Rows all, int group, int row, ReadableProperties readable) {
+    for (int property : needed) {
+      if (!readable.test(property)) {
+        return false;
+      }
+    }
+    for (int i = 0; i < kept.size(); i++) {
+      Filter test = kept.get(i);
+      Object value =
+          test.property() != Filter.KEY
+              ? all.property(spec.projection().properties().length + i).get(row)
+              : (spec.isScan() ? all.vertices().get(row) : inputs.get(all.input(group))).keyValue();
+      if (readable.test(test.property()) && !test.comparison().test(value, test.operand())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    read.close();
+  }
+}
