@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
+import keystone.model.value.Crs;
+import keystone.model.value.Point;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,11 +103,39 @@ class FileFormsTest extends ImportFixture {
   }
 
   @Test
+  void readsPointsAsNeo4jsToolsWriteThem() throws IOException {
+    nodes(
+        "A="
+            + file(
+                "a.csv",
+"""
+id,at:point{crs:WGS-84},way:point[]
+1,"{x: 11.5, y: 48.25}","{x:1,y:2};point({x: 3.0, y: 4.0, crs: 'cartesian'})"
+2,"{""crs"":""wgs-84"",""latitude"":1.0,""longitude"":2.0,""height"":null}",
+"""
+                    .getBytes(UTF_8)));
+    load();
+    assertThat(cluster.graph().toString())
+        .contains(
+            Point.of(Crs.WGS_84, 11.5, 48.25).toString(),
+            Point.of(Crs.WGS_84, 2, 1).toString(),
+            List.of(Point.of(Crs.CARTESIAN, 1, 2), Point.of(Crs.CARTESIAN, 3, 4)).toString());
+  }
+
+  @Test
+  void refusesWhatIsNoPoint() throws IOException {
+    assertRefusalOf("id,at:point\n1,\"{latitude: 91, longitude: 0}\"\n")
+        .contains("line 2", "from -90 to 90");
+    assertRefusalOf("id,at:point\n1,\"{x: 1, y: 2, heigth: 3}\"\n")
+        .contains("line 2", "is not a point");
+  }
+
+  @Test
   void refusesHeadersThatItWouldMisread() throws IOException {
     assertRefusalOf("").contains("is empty");
     assertRefusalOf("1,x\n2,y\n").contains("looks like data");
     assertRefusalOf("id,a,a\n").contains("two columns hold the property a");
-    assertRefusalOf("id:ID,at:point\n").contains("'at:point' is not supported");
+    assertRefusalOf("id:ID,at:vector\n").contains("'at:vector' is not supported");
     assertRefusalOf("Accounts in May\nid,a\n1,x\n").contains("--skip-lines");
     renames.put("nmae", "n");
     assertRefusalOf(CLEAN).contains("no file has: nmae");

@@ -51,7 +51,7 @@ class CompileTest {
           RETURN date('1.2.2024', 'd.M.yyyy')             @ UNSUPPORTED @ date() with 2 arguments
           RETURN replace('aa', 'a', 'b', 1)               @ UNSUPPORTED @ replace() with 4 arguments
           RETURN zoned_datetime('2024')                   @ UNSUPPORTED @ zoned_datetime()
-          RETURN point({x: 1, y: 2})                      @ UNSUPPORTED @ point()
+          RETURN cosh(1)                                  @ UNSUPPORTED @ cosh()
           """)
   void refusesWithTheCauseAndItsPlace(String text, ErrorCode code, String message) {
     assertRefused(text, code, message);

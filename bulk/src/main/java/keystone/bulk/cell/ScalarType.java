@@ -10,6 +10,7 @@ import java.util.Locale;
 import keystone.bulk.cell.Cell.Look;
 import keystone.model.column.ValueColumn;
 import keystone.model.value.CypherDuration;
+import keystone.model.value.Point;
 import org.jspecify.annotations.Nullable;
 
 /** The types that a column can be declared to have. An empty cell is no value. */
@@ -24,6 +25,7 @@ public enum ScalarType implements ColumnType, CellParser {
   LOCALDATETIME,
   DATETIME,
   DURATION,
+  POINT,
   /** An integer if the cell is exactly how one prints, and otherwise text. */
   INTEGER_OR_TEXT,
   /** Any property value, in the form that {@link EncodedValues} gives it. */
@@ -42,6 +44,7 @@ public enum ScalarType implements ColumnType, CellParser {
       case "localdatetime" -> LOCALDATETIME;
       case "datetime" -> DATETIME;
       case "duration" -> DURATION;
+      case "point" -> POINT;
       case "encoded" -> ENCODED;
       default -> null;
     };
@@ -60,6 +63,7 @@ public enum ScalarType implements ColumnType, CellParser {
       case LocalDateTime _ -> LOCALDATETIME;
       case ZonedDateTime _ -> DATETIME;
       case CypherDuration _ -> DURATION;
+      case Point _ -> POINT;
       default -> ENCODED;
     };
   }
@@ -124,6 +128,7 @@ public enum ScalarType implements ColumnType, CellParser {
         case LONG -> Long.valueOf(text);
         case DOUBLE -> unusualDouble(cell, text);
         case BOOLEAN -> unusualBoolean(text);
+        case POINT -> new PointType(null).read(text);
         case ENCODED -> EncodedValues.decode(text);
         default -> TemporalCells.parse(this, text);
       };

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.ListType;
+import keystone.bulk.cell.PointType;
 import keystone.bulk.cell.ScalarType;
 import keystone.bulk.cell.ZonedType;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,11 @@ record Field(
     ScalarType item = ScalarType.named(list ? name.substring(0, name.length() - 2) : name);
     if (item == null) {
       return null;
+    }
+    String crs =
+        item == ScalarType.POINT ? options(text.substring(name.length()), "crs").get("crs") : null;
+    if (crs != null) {
+      return list ? new ListType(PointType.in(crs)) : PointType.in(crs);
     }
     String zone = options(text.substring(name.length()), "timezone").get("timezone");
     ZonedType zoned = zone == null ? null : ZonedType.of(item, zone);

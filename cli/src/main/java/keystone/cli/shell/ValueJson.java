@@ -11,6 +11,7 @@ import org.neo4j.driver.Record;
 import org.neo4j.driver.types.Entity;
 import org.neo4j.driver.types.Node;
 import org.neo4j.driver.types.Path;
+import org.neo4j.driver.types.Point;
 import org.neo4j.driver.types.Relationship;
 
 /** Rows as JSON. Temporal values become ISO 8601 text, and byte arrays Base64. */
@@ -39,6 +40,7 @@ final class ValueJson {
               .put("start", edge.startNodeElementId())
               .put("end", edge.endNodeElementId());
       case Path path -> json(Map.of("nodes", path.nodes(), "relationships", path.relationships()));
+      case Point point -> json(ValueText.fieldsOf(point));
       case Iterable<?> items -> {
         ArrayNode array = NODES.arrayNode();
         items.forEach(item -> array.add(json(item)));

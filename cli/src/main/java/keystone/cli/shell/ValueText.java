@@ -10,6 +10,7 @@ import org.neo4j.driver.Value;
 import org.neo4j.driver.types.Entity;
 import org.neo4j.driver.types.Node;
 import org.neo4j.driver.types.Path;
+import org.neo4j.driver.types.Point;
 import org.neo4j.driver.types.Relationship;
 
 /** Values as Cypher writes them. */
@@ -54,8 +55,17 @@ final class ValueText {
       case Node node -> "(" + entity(node.labels(), node) + ")";
       case Relationship edge -> "[" + entity(List.of(edge.type()), edge) + "]";
       case Path path -> path(path);
+      case Point point -> "point(" + text(fieldsOf(point)) + ")";
       case null, default -> String.valueOf(value);
     };
+  }
+
+  static Map<String, Object> fieldsOf(Point point) {
+    Map<String, Object> fields =
+        new TreeMap<>(
+            Map.of("srid", (long) point.srid(), "x", point.x(), "y", point.y(), "z", point.z()));
+    fields.remove("z", Double.NaN);
+    return fields;
   }
 
   private static String entity(Iterable<String> names, Entity entity) {

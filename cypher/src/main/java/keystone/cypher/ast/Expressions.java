@@ -125,6 +125,8 @@ public final class Expressions {
       case Binary(var operator, _, var index) ->
           operator == BinaryOperator.SUBSCRIPT && !(index instanceof Literal(Long _));
       case MapProjection projection -> projection.allProperties();
+      case FunctionCall(var function, var arguments) when function == ScalarFunction.POINT ->
+          !(arguments.getFirst() instanceof Expression.MapLiteral);
       case FunctionCall(var function, _) ->
           function.readsElements()
               || function == ScalarFunction.KEYS

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks expressions in one scope, and works out their types. */
 final class ExpressionChecker {
   private static final StaticType HAS_PROPERTIES =
-      StaticType.parse("MAP|NODE|RELATIONSHIP|INSTANT|DURATION");
+      StaticType.parse("MAP|NODE|RELATIONSHIP|INSTANT|DURATION|POINT");
 
   private final Checker checker;
   private final Positions positions;

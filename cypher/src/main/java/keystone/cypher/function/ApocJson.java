@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import keystone.model.VertexId;
 import keystone.model.value.EdgeValue;
 import keystone.model.value.PathValue;
+import keystone.model.value.Point;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON functions of {@code apoc.convert}. */
@@ -87,6 +88,7 @@ final class ApocJson {
         }
         out.writeEndObject();
       }
+      case Point point -> write(fieldsOf(point));
       case VertexId vertex ->
           writeElement(
               vertex,
@@ -110,6 +112,16 @@ final class ApocJson {
                   .toList());
       default -> out.writeString(value.toString());
     }
+  }
+
+  private static Map<String, @Nullable Object> fieldsOf(Point point) {
+    boolean geographic = point.crs().isGeographic();
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("crs", point.crs().toString());
+    fields.put(geographic ? "latitude" : "x", geographic ? point.y() : point.x());
+    fields.put(geographic ? "longitude" : "y", geographic ? point.x() : point.y());
+    fields.put(geographic ? "height" : "z", point.crs().hasZ() ? point.z() : null);
+    return fields;
   }
 
   /** An element without labels or properties has no such field. */

@@ -14,6 +14,7 @@ import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.value.CypherDuration;
+import keystone.model.value.Point;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions between simple types. Each gives null for a value that it cannot convert. */
@@ -90,7 +91,8 @@ public final class Conversions {
   /** What {@code toString()} gives. */
   public static @Nullable String toText(Object value) {
     return switch (value) {
-      case String _, Number _, Boolean _, CypherDuration _, LocalDate _ -> value.toString();
+      case String _, Number _, Boolean _, CypherDuration _, LocalDate _, Point _ ->
+          value.toString();
       case LocalTime time -> DateTimeFormatter.ISO_LOCAL_TIME.format(time);
       case OffsetTime time -> DateTimeFormatter.ISO_OFFSET_TIME.format(time);
       case LocalDateTime local -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(local);

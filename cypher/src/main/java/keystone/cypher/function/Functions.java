@@ -124,6 +124,9 @@ public final class Functions {
       case NORMALIZE -> NormalForms.of((String) arguments[0], (String) arguments[1], environment);
       case COSINE_SIMILARITY, EUCLIDEAN_SIMILARITY ->
           Vectors.similarity(function, (List<?>) arguments[0], (List<?>) arguments[1]);
+      case POINT -> Points.of((Map<?, ?>) arguments[0]);
+      case POINT_DISTANCE -> Points.distance(arguments[0], arguments[1]);
+      case POINT_WITHIN_BOX -> Points.isWithin(arguments[0], arguments[1], arguments[2]);
       case E -> Math.E;
       case PI -> Math.PI;
       case RAND -> environment.random().nextDouble();

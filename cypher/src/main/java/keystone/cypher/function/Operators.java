@@ -10,6 +10,7 @@ import keystone.cypher.temporal.Components;
 import keystone.model.value.ByteLists;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.IndexedList;
+import keystone.model.value.Point;
 import keystone.model.value.ValueLimits;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,7 @@ public final class Operators {
     return switch (subject) {
       case null -> null;
       case Map<?, ?> map -> map.get(key);
+      case Point point -> Points.component(point, key);
       case Temporal instant -> Components.of(instant, key);
       case CypherDuration duration -> Components.of(duration, key);
       default -> throw Errors.type("the property access ." + key, "a map", subject);

@@ -38,7 +38,7 @@ public enum ScalarFunction {
   TO_BOOLEAN("toBoolean(BOOLEAN|STRING|INTEGER): BOOLEAN"),
   TO_INTEGER("toInteger(BOOLEAN|STRING|NUMBER): INTEGER"),
   TO_FLOAT("toFloat(STRING|NUMBER): FLOAT"),
-  TO_STRING("toString(BOOLEAN|STRING|NUMBER|INSTANT|DURATION): STRING"),
+  TO_STRING("toString(BOOLEAN|STRING|NUMBER|INSTANT|DURATION|POINT): STRING"),
   TO_BOOLEAN_OR_NULL("toBooleanOrNull(ANY): BOOLEAN"),
   TO_INTEGER_OR_NULL("toIntegerOrNull(ANY): INTEGER"),
   TO_FLOAT_OR_NULL("toFloatOrNull(ANY): FLOAT"),
@@ -87,6 +87,9 @@ public enum ScalarFunction {
   CHAR_LENGTH("char_length(STRING): INTEGER"),
   NORMALIZE("normalize(STRING, STRING): STRING"),
 
+  POINT("point(MAP|NODE|RELATIONSHIP): POINT"),
+  POINT_DISTANCE("point.distance(ANY, ANY): FLOAT"),
+  POINT_WITHIN_BOX("point.withinBBox(ANY, ANY, ANY): BOOLEAN"),
   COSINE_SIMILARITY("vector.similarity.cosine(LIST, LIST): FLOAT"),
   EUCLIDEAN_SIMILARITY("vector.similarity.euclidean(LIST, LIST): FLOAT"),
 

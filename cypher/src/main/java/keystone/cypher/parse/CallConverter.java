@@ -38,10 +38,10 @@ final class CallConverter {
   /** Functions of Neo4j's that Keystone lacks. Any other unknown name is the caller's mistake. */
   private static final Pattern KNOWN_ELSEWHERE =
       Pattern.compile(
-          "(?i)point|valueType|format|cosh|sinh|tanh|coth|file|linenumber|uuid|cardinality"
+          "(?i)valueType|format|cosh|sinh|tanh|coth|file|linenumber|uuid|cardinality"
               + "|collect_list|duration_between|(local|zoned)_(date)?time|percentile_(cont|disc)"
               + "|stdev_(pop|samp)|vector_dimension_count"
-              + "|(point|apoc|gds|vector|graph|db|coll|string|uuid)\\..*");
+              + "|(apoc|gds|vector|graph|db|coll|string|uuid)\\..*");
 
   /** Those to which Neo4j allows one more argument: a pattern for text, or a limit. */
   private static final Pattern LONGER_ELSEWHERE =

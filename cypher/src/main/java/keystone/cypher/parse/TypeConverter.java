@@ -88,7 +88,8 @@ final class TypeConverter {
       case Cypher25Lexer.RELATIONSHIP, Cypher25Lexer.EDGE -> simple(ValueType.RELATIONSHIP);
       case Cypher25Lexer.MAP -> simple(ValueType.MAP);
       case Cypher25Lexer.PATH, Cypher25Lexer.PATHS -> simple(ValueType.PATH);
-      // NULL and NOTHING, and the types such as POINT that no value here can have.
+      case Cypher25Lexer.POINT -> simple(ValueType.POINT);
+      // NULL and NOTHING, and the types such as VECTOR that no value here can have.
       default -> NOTHING;
     };
   }

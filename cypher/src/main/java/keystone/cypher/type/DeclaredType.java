@@ -49,7 +49,7 @@ public sealed interface DeclaredType {
   /** {@code PROPERTY VALUE}: what can be stored. */
   record Storable() implements DeclaredType {
     private static final StaticType SCALAR =
-        StaticType.parse("BOOLEAN|NUMBER|STRING|INSTANT|DURATION");
+        StaticType.parse("BOOLEAN|NUMBER|STRING|INSTANT|DURATION|POINT");
 
     @Override
     public boolean includes(@Nullable Object value) {

@@ -52,7 +52,7 @@ public record Index(
 
   /** Whether it is the part of an index for a carrier of its label, and so leads with a mark. */
   public boolean isOfCarrier(Tokens propertyNames) {
-    return LabelMarks.isMark(propertyNames.name(properties.getFirst()));
+    return properties.size() > 1 && LabelMarks.isMark(propertyNames.name(properties.getFirst()));
   }
 
   /** The labels or types that it was declared on, each of which has a part among these. */

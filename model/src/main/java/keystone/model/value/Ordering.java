@@ -44,6 +44,7 @@ final class Ordering {
       case LocalDate a -> a.compareTo((LocalDate) right);
       case OffsetTime a -> a.compareTo((OffsetTime) right);
       case LocalTime a -> a.compareTo((LocalTime) right);
+      case Point a -> a.compareTo((Point) right);
       case CypherDuration a -> a.compareTo((CypherDuration) right);
       default -> Arrays.compare((byte[]) left, (byte[]) right);
     };

@@ -43,6 +43,10 @@ public final class PropertyValues {
     if (types.size() > 1) {
       throw refuse("a list of mixed types");
     }
+    if (types.contains(ValueType.POINT)
+        && list.stream().mapToInt(point -> ((Point) point).srid()).distinct().count() > 1) {
+      throw refuse("a list of points in different coordinate reference systems");
+    }
     return list;
   }
 

@@ -19,6 +19,9 @@ public final class ValueCodec {
   private static final int BYTES = 6;
   private static final int LIST = 7;
 
+  /** The tags in between are those of {@link TemporalCodec}. */
+  private static final int POINT = 14;
+
   /**
    * A message is decoded before anything is charged for it, and a decoded list can take twenty
    * times its bytes. So a longer list stays encoded, as does any but in the last bytes of a large
@@ -60,6 +63,10 @@ public final class ValueCodec {
         out.writeVarInt(list.size());
         list.forEach(item -> write(out, item));
       }
+      case Point point -> {
+        out.writeByte(POINT);
+        point.write(out);
+      }
       default -> TemporalCodec.write(out, value);
     }
   }
@@ -75,6 +82,7 @@ public final class ValueCodec {
       case STRING -> in.readString();
       case BYTES -> in.readBytes();
       case LIST -> readList(in);
+      case POINT -> Point.read(in);
       default -> TemporalCodec.read(in, tag);
     };
   }
@@ -95,6 +103,7 @@ public final class ValueCodec {
       case NULL, FALSE, TRUE -> {}
       case INTEGER -> in.readVarLong();
       case FLOAT -> in.skip(Double.BYTES);
+      case POINT -> Point.read(in);
       case STRING, BYTES -> in.skip(in.readVarInt());
       case LIST -> {
         for (int left = in.readCount(); left > 0; left--) {

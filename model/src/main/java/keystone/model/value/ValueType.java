@@ -24,6 +24,7 @@ public enum ValueType {
   BYTES,
   /** A {@link PathValue}. */
   PATH,
+  POINT,
   /** A {@link ZonedDateTime}. Its zone is a named one or a bare offset. */
   DATE_TIME,
   LOCAL_DATE_TIME,
@@ -61,6 +62,7 @@ public enum ValueType {
       case LocalTime _ -> LOCAL_TIME;
       case CypherDuration _ -> DURATION;
       case byte[] _ -> BYTES;
+      case Point _ -> POINT;
       default -> throw new IllegalArgumentException("not a value: " + value.getClass());
     };
   }

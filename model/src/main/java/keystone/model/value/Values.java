@@ -38,7 +38,8 @@ public final class Values {
     if (left instanceof Number a && right instanceof Number b) {
       return !isNaN(b) && Ordering.numbers(a, b) < 0;
     }
-    Integer sign = left instanceof CypherDuration ? null : compare(left, right);
+    Integer sign =
+        left instanceof CypherDuration || left instanceof Point ? null : compare(left, right);
     return sign == null ? null : (Boolean) (sign < 0);
   }
 
@@ -106,7 +107,7 @@ public final class Values {
           a.keySet().equals(b.keySet())
               ? compareLists(Ordering.valuesByKey(a), Ordering.valuesByKey(b))
               : (Integer) order(a, b);
-      case CypherDuration a -> a.equals(right) ? 0 : null;
+      case CypherDuration _, Point _ -> left.equals(right) ? 0 : null;
       default -> ValueType.of(left) == ValueType.of(right) ? order(left, right) : null;
     };
   }

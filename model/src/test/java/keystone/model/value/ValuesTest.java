@@ -68,6 +68,9 @@ class ValuesTest {
           AMBIGUOUS,
           AMBIGUOUS.withLaterOffsetAtOverlap(),
           AMBIGUOUS.withFixedOffsetZone(),
+          Point.of(Crs.WGS_84, 0, 2),
+          Point.of(Crs.WGS_84, -0.0, 2),
+          Point.of(Crs.CARTESIAN_3D, 0, 2, 0),
           CypherDuration.of(0, 1, 0, 0),
           CypherDuration.of(0, 0, 86_400, 0),
           CypherDuration.of(Long.MIN_VALUE, 0, 0, -1));

@@ -86,6 +86,7 @@ final class JsonReader {
         case "LocalTime" -> LocalTime.parse(text);
         case "LocalDateTime" -> LocalDateTime.parse(text);
         case "OffsetDateTime", "ZonedDateTime" -> ZonedDateTime.parse(text);
+        case "Point" -> PointText.parse(text);
         case "Duration" -> DurationText.parse(text);
         default -> throw invalid("A parameter cannot be text with the $type " + type);
       };

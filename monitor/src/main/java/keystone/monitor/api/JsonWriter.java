@@ -14,6 +14,7 @@ import java.util.Map;
 import keystone.cypher.function.Conversions;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.value.Point;
 import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
@@ -51,6 +52,7 @@ record JsonWriter(JsonGenerator out, boolean typed) {
       case Double number when !typed -> out.writeNumber(number);
       case ZonedDateTime time when !typed ->
           out.writeString(Conversions.toText(time.withFixedOffsetZone()));
+      case Point point -> out.writeString(PointText.of(point));
       case byte[] bytes -> out.writeBinary(bytes);
       case List<?> list -> writeList(list);
       case Map<?, ?> map -> writeMap(map);
@@ -77,6 +79,7 @@ record JsonWriter(JsonGenerator out, boolean typed) {
       case ResultNode _ -> "Node";
       case ResultRelationship _ -> "Relationship";
       case ResultPath _ -> "Path";
+      case Point _ -> "Point";
       case LocalDate _ -> "Date";
       case OffsetTime _ -> "Time";
       case LocalTime _ -> "LocalTime";

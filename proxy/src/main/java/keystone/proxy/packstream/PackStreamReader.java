@@ -244,7 +244,11 @@ public final class PackStreamReader {
 
   private Object structure(int fields) {
     descend();
-    Object value = TemporalStructures.read(this, readTag(), fields);
+    int tag = readTag();
+    Object value =
+        PointStructures.isPoint(tag)
+            ? PointStructures.read(this, tag, fields)
+            : TemporalStructures.read(this, tag, fields);
     depth--;
     return value;
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
+import keystone.model.value.Point;
 import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
@@ -54,6 +55,7 @@ public final class PackStreamWriter {
       case ResultNode node -> GraphStructures.write(this, node);
       case ResultRelationship relationship -> GraphStructures.write(this, relationship);
       case ResultPath path -> GraphStructures.write(this, path);
+      case Point point -> PointStructures.write(this, point);
       default -> TemporalStructures.write(this, value);
     }
   }

@@ -27,8 +27,6 @@ final class TemporalStructures {
   private static final int LEGACY_WITH_OFFSET = 'F';
   private static final int LEGACY_WITH_ZONE = 'f';
   private static final int DURATION = 'E';
-  private static final int POINT_2D = 'X';
-  private static final int POINT_3D = 'Y';
 
   private TemporalStructures() {}
 
@@ -99,7 +97,6 @@ final class TemporalStructures {
       case TIME, LOCAL_DATE_TIME -> 2;
       case DATE_TIME_WITH_OFFSET, DATE_TIME_WITH_ZONE, LEGACY_WITH_OFFSET, LEGACY_WITH_ZONE -> 3;
       case DURATION -> 4;
-      case POINT_2D, POINT_3D -> throw KeystoneException.unsupported("A point value");
       default ->
           throw new KeystoneException(
               ErrorCode.TYPE,

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.value.Crs;
 import keystone.model.value.CypherDuration;
+import keystone.model.value.Point;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +61,9 @@ class PackStreamTest {
             LocalDateTime.parse("1900-01-01T00:00:00.5"),
             ZonedDateTime.parse("2024-02-29T12:00-08:00"),
             ZonedDateTime.parse("2024-10-27T02:30+01:00[Europe/Berlin]"),
-            CypherDuration.of(-1, 2, -3, 4));
+            CypherDuration.of(-1, 2, -3, 4),
+            Point.of(Crs.WGS_84, -1, 2.5),
+            Point.of(Crs.CARTESIAN_3D, 1, 2, -0.0));
     assertThat(roundTrip(values)).isEqualTo(values);
   }
 
@@ -71,7 +75,7 @@ class PackStreamTest {
     assertRefused("a10101", ErrorCode.INVALID_REQUEST, "expected a string");
     assertRefused("91".repeat(101) + "01", ErrorCode.LIMIT_EXCEEDED, "nested");
     assertRefused("b144cb7fffffffffffffff", ErrorCode.ARGUMENT, "temporal");
-    assertRefused("b358010101", ErrorCode.UNSUPPORTED, "point");
+    assertRefused("b358010101", ErrorCode.ARGUMENT, "SRID 1");
   }
 
   @Test

@@ -296,7 +296,10 @@ final class ExpressionCompiler {
     if (function == ScalarFunction.LABELS) {
       return labels(arguments.getFirst(), apply);
     }
-    if (function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES) {
+    if (function == ScalarFunction.KEYS
+        || function == ScalarFunction.PROPERTIES
+        || (function == ScalarFunction.POINT
+            && !(arguments.getFirst() instanceof Expression.MapLiteral))) {
       return onProperties(
           arguments,
           subject -> function == ScalarFunction.KEYS && subject instanceof VertexId,
