@@ -135,7 +135,7 @@ final class ResultWriter implements Sink {
     VertexId named = entities.identified(vertex);
     return new ResultNode(
         execution.uncheckedIdOf(named),
-        ElementIds.of(named),
+        execution.elementIdOf(named),
         deleted ? List.of() : entities.labels(vertex),
         held(deleted ? Map.of() : entities.properties(vertex)));
   }
@@ -149,9 +149,9 @@ final class ResultWriter implements Sink {
         ElementIds.ofEdge(edge.id()),
         execution.typeName(edge.type()),
         execution.uncheckedIdOf(start),
-        ElementIds.of(start),
+        execution.elementIdOf(start),
         execution.uncheckedIdOf(end),
-        ElementIds.of(end),
+        execution.elementIdOf(end),
         held(entities.isDeleted(edge) ? Map.of() : entities.properties(edge)));
   }
 

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
+import keystone.model.value.ElementIds;
 import org.jspecify.annotations.Nullable;
 
 /** What functions take from outside their arguments. The executor has one for each statement. */
@@ -36,4 +37,8 @@ public interface Environment {
 
   /** A vertex's {@code id()}. Throws if the statement has had the same one for another vertex. */
   long idOf(VertexId vertex);
+
+  default String elementIdOf(VertexId vertex) {
+    return ElementIds.of(vertex);
+  }
 }

@@ -148,7 +148,7 @@ public final class Functions {
     return switch (value) {
       case VertexId vertex when function == ScalarFunction.LABELS -> names.labels(vertex);
       case VertexId vertex ->
-          function == ScalarFunction.ID ? (Object) names.idOf(vertex) : ElementIds.of(vertex);
+          function == ScalarFunction.ID ? (Object) names.idOf(vertex) : names.elementIdOf(vertex);
       case EdgeValue edge ->
           switch (function) {
             case ID -> edge.id();

@@ -18,7 +18,6 @@ import keystone.cypher.ast.Expression.ListLiteral;
 import keystone.cypher.ast.Expression.Literal;
 import keystone.cypher.ast.Expression.MapLiteral;
 import keystone.cypher.ast.Expression.MapProjection;
-import keystone.cypher.ast.Expression.Parameter;
 import keystone.cypher.ast.Expression.Property;
 import keystone.cypher.ast.Expression.Quantified;
 import keystone.cypher.ast.Expression.Reduce;
@@ -70,11 +69,7 @@ final class AtomConverter {
     Expression converted =
         switch (rule) {
           case LiteralContext literal -> literal(literal);
-          case ParameterContext parameter -> {
-            String name = conversion.name(parameter.parameterName());
-            conversion.parameters.add(name);
-            yield new Parameter(name);
-          }
+          case ParameterContext parameter -> conversion.parameter(parameter);
           case VariableContext variable -> new Variable(conversion.name(variable));
           case ParenthesizedExpressionContext inner -> conversion.expression(inner.expression());
           case ListLiteralContext list ->

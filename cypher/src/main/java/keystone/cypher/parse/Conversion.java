@@ -61,6 +61,12 @@ final class Conversion {
     return new OperatorConverter(this).convert(context);
   }
 
+  Expression parameter(Cypher25Parser.ParameterContext context) {
+    String name = name(context.parameterName());
+    parameters.add(name);
+    return new Expression.Parameter(name);
+  }
+
   /** Gives a node the position at which this part of the raw tree starts. */
   <T> T at(ParseTree where, T node) {
     return positions.at(offset(where), node);

@@ -18,7 +18,6 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ReturnClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowCommandYieldContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintAllContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintCommandContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowCurrentUserContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowDatabaseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowFunctionsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowIndexCommandContext;
@@ -102,16 +101,11 @@ final class ShowConverter {
     };
   }
 
-  /** {@code SHOW CURRENT USER}, which the grammar has among the commands, as a whole query. */
-  Query currentUser(ShowCurrentUserContext context) {
-    ShowCommandYieldContext options = context.showCommandYield();
+  /** A SHOW that the grammar has among the commands, and so is a whole query. */
+  Query whole(
+      Procedure procedure, List<Expression> arguments, @Nullable ShowCommandYieldContext options) {
     ReturnClauseContext result = options == null ? null : options.returnClause();
-    List<Clause> steps =
-        show(
-            conversion.procedure(context, "keystone.currentUser"),
-            List.of(),
-            options,
-            result == null);
+    List<Clause> steps = show(procedure, arguments, options, result == null);
     if (result != null) {
       steps.add(returnAfter(steps, result));
     }

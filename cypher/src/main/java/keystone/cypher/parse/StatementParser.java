@@ -10,6 +10,7 @@ import keystone.cypher.Mode;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Procedure;
+import keystone.cypher.ast.Query;
 import keystone.cypher.ast.Statement;
 import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
@@ -23,7 +24,6 @@ import org.antlr.v4.runtime.TokenStream;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowAdminCommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StatementContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StatementsContext;
 
@@ -74,10 +74,8 @@ public final class StatementParser {
     if (context.command() == null) {
       return conversion.clauses().query(context.queryWithLocalDefinitions());
     }
-    ShowAdminCommandContext show = context.command().showAdminCommand();
-    return show != null && show.showCurrentUser() != null
-        ? new ShowConverter(conversion).currentUser(show.showCurrentUser())
-        : new SchemaConverter(conversion).command(context.command());
+    Query access = new AccessConverter(conversion).command(context.command());
+    return access != null ? access : new SchemaConverter(conversion).command(context.command());
   }
 
   /** Consumes EXPLAIN, PROFILE and {@code CYPHER 25 runtime=x}, which the grammar lacks. */

@@ -48,6 +48,15 @@ public record Privilege(
     return name == null ? "*" : "`" + name.replace("`", "``").replace("\\", "\\u005C") + "`";
   }
 
+  /** The command that gives it to a role, as a grant or a denial, or takes that away. */
+  public String command(boolean denial, boolean present, String grantee) {
+    return (present ? "" : "REVOKE ")
+        + (denial ? "DENY " : "GRANT ")
+        + this
+        + (present ? " TO " : " FROM ")
+        + grantee;
+  }
+
   /** As it stands between GRANT and TO. */
   @Override
   public String toString() {

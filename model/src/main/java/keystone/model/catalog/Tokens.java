@@ -44,7 +44,7 @@ public final class Tokens {
   }
 
   /** Those of these names that have no token, each once. */
-  List<String> missing(List<String> wanted) {
+  public List<String> missing(List<String> wanted) {
     return wanted.stream().filter(name -> !tokens.containsKey(name)).distinct().toList();
   }
 

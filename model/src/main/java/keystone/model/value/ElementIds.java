@@ -3,9 +3,13 @@ package keystone.model.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import keystone.model.Digests;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,8 @@ public final class ElementIds {
 
   private static final int LABEL_BITS = 10;
   private static final long FIRST_HASHED = 1L << (KEY_BITS + LABEL_BITS);
+
+  private static final String OPAQUE = "o:";
 
   private ElementIds() {}
 
@@ -35,6 +41,11 @@ public final class ElementIds {
         && vertex.label() >>> LABEL_BITS == 0) {
       return (long) vertex.label() << KEY_BITS | vertex.key();
     }
+    return hashedId(vertex, secret);
+  }
+
+  /** The second form of {@link #id}, which does not tell the key. */
+  public static long hashedId(VertexId vertex, long secret) {
     MessageDigest digest = Digests.sha256();
     digest.update(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
     long bits = ByteBuffer.wrap(digest.digest(of(vertex).getBytes(UTF_8))).getLong();
@@ -73,6 +84,45 @@ public final class ElementIds {
     } catch (NumberFormatException notAKey) {
       return null;
     }
+  }
+
+  /** The element id for a user who may not read the vertex's key: the usual one, encrypted. */
+  public static String opaque(VertexId vertex, long secret) {
+    try {
+      return OPAQUE
+          + Base64.getUrlEncoder()
+              .withoutPadding()
+              .encodeToString(
+                  cipher(Cipher.ENCRYPT_MODE, secret).doFinal(of(vertex).getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** As {@link #vertexOf(String)}, for an {@link #opaque} one. */
+  public static @Nullable VertexId vertexOfOpaque(String elementId, long secret) {
+    if (!elementId.startsWith(OPAQUE)) {
+      return null;
+    }
+    try {
+      byte[] encrypted = Base64.getUrlDecoder().decode(elementId.substring(OPAQUE.length()));
+      // The cipher fails in another way on less than a block.
+      return encrypted.length < 16
+          ? null
+          : vertexOf(new String(cipher(Cipher.DECRYPT_MODE, secret).doFinal(encrypted), UTF_8));
+    } catch (GeneralSecurityException | IllegalArgumentException notOurs) {
+      return null;
+    }
+  }
+
+  private static Cipher cipher(int mode, long secret) throws GeneralSecurityException {
+    Cipher cipher = Cipher.getInstance("AES/KWP/NoPadding");
+    cipher.init(
+        mode,
+        new SecretKeySpec(
+            Digests.sha256().digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array()),
+            "AES"));
+    return cipher;
   }
 
   /** An edge's {@code elementId()}. */

@@ -21,11 +21,13 @@ import keystone.query.graph.Visibility;
  * against what it has already done.
  */
 public final class Clearance {
+  /** Takes what a refusal says that the user may not do. */
+  private record Need(String what, Predicate<Rights> isMet) {}
+
   final Touched written = new Touched();
   private final Touched read = new Touched();
 
-  /** By what a refusal says that the user may not do. */
-  private final Map<String, Predicate<Rights>> needs = new LinkedHashMap<>(0);
+  private final Map<Object, Need> needs = new LinkedHashMap<>(0);
 
   private Principal principal = Principal.UNLIMITED;
 
@@ -41,11 +43,11 @@ public final class Clearance {
     if (current.equals(principal)) {
       return;
     }
-    needs.forEach((what, need) -> {
-      if (!need.test(current.rights)) {
-        throw forbidden(what);
+    for (Need need : needs.values()) {
+      if (!need.isMet.test(current.rights)) {
+        throw forbidden(need.what);
       }
-    });
+    }
     read.lost(principal.rights, current.rights, Rights.READS, catalog)
         .ifPresent(element -> {
           throw forbidden("read " + element + " as it could when the transaction did");
@@ -56,6 +58,13 @@ public final class Clearance {
           throw forbidden("write " + element + " as it could when the transaction did");
         });
     principal = current;
+  }
+
+  /** Comes before a replay, which needs anew whatever it does. */
+  public void forgetNeeds() {
+    needs.clear();
+    read.clear();
+    written.clear();
   }
 
   Principal principal() {
@@ -87,24 +96,26 @@ public final class Clearance {
 
   /** Throws unless the user has a privilege, saying what it may not do. */
   public void require(Action action, String what) {
-    require(what, rights -> rights.allows(action));
+    if (!uses(action, what)) {
+      throw forbidden(what);
+    }
   }
 
   void require(String what, Predicate<Rights> need) {
-    if (!uses(what, need)) {
+    if (!uses(what, new Need(what, need))) {
       throw forbidden(what);
     }
   }
 
   /** Whether the user has a privilege. If so, the transaction now needs it. */
   public boolean uses(Action action, String what) {
-    return uses(what, rights -> rights.allows(action));
+    return uses(action, new Need(what, rights -> rights.allows(action)));
   }
 
-  private boolean uses(String what, Predicate<Rights> need) {
-    boolean met = need.test(principal.rights);
+  private boolean uses(Object key, Need need) {
+    boolean met = need.isMet.test(principal.rights);
     if (met) {
-      needs.put(what, need);
+      needs.put(key, need);
     }
     return met;
   }

@@ -47,14 +47,19 @@ public final class Doorkeeper {
         || !(credentials.get("credentials") instanceof String password)) {
       return anonymous(known.users().isEmpty() ? known : current.get());
     }
-    User user = known.user(name);
+    User user = active(name, known);
     if (user != null && matched.contains(Passwords.fingerprint(password, user.passwordHash()))) {
       return Identity.of(user);
     }
     Catalog catalog = current.get();
     return catalog.users().isEmpty()
         ? anonymous(catalog)
-        : verify(name, catalog.user(name), password, slowly);
+        : verify(name, active(name, catalog), password, slowly);
+  }
+
+  private static @Nullable User active(String name, Catalog catalog) {
+    User user = catalog.user(name);
+    return user == null || user.suspended() ? null : user;
   }
 
   private Identity anonymous(Catalog catalog) {

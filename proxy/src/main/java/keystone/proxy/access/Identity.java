@@ -17,6 +17,16 @@ public record Identity(String user, String team, String passwordHash) {
     return new Identity(user.name(), user.team(), user.passwordHash());
   }
 
+  /** Whether it acts as the stored user of that name. */
+  boolean is(String name) {
+    return user.equals(name);
+  }
+
+  /** Whether it signed in with that user's password. */
+  boolean gavePasswordOf(String name) {
+    return is(name) && !passwordHash.isEmpty();
+  }
+
   /** Throws if it no longer holds, which makes drivers sign in again. */
   Rights rightsIn(Catalog catalog) {
     User current = catalog.user(user);

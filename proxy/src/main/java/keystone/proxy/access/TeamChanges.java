@@ -1,10 +1,10 @@
 package keystone.proxy.access;
 
+import static keystone.proxy.access.Settings.invalid;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.access.Action;
 import keystone.model.catalog.Team;
 import keystone.query.graph.Teams;
@@ -95,9 +95,5 @@ public final class TeamChanges implements Teams {
       return number.longValue();
     }
     throw invalid(key + " must be a whole number from " + least + " to " + most);
-  }
-
-  private static KeystoneException invalid(String message) {
-    return new KeystoneException(ErrorCode.ARGUMENT, message);
   }
 }

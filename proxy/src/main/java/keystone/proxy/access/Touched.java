@@ -30,6 +30,11 @@ final class Touched {
     }
   }
 
+  void clear() {
+    labels.clear();
+    types.clear();
+  }
+
   void addType(int type) {
     types.set(type - FIRST);
   }

@@ -64,12 +64,15 @@ final class VisibleGraph implements Visibility {
         catalog.types());
   }
 
-  /** Whether it would be the same under another catalog. Names are only ever added. */
+  /**
+   * Whether it would be the same under another catalog. Names are only ever added, and a change of
+   * keys raises the fence version.
+   */
   boolean suits(Catalog other) {
     return other.labels().names().size() == catalog.labels().names().size()
         && other.types().names().size() == catalog.types().names().size()
         && other.properties().names().size() == catalog.properties().names().size()
-        && other.keys().equals(catalog.keys());
+        && other.fenceVersion() == catalog.fenceVersion();
   }
 
   Shown label(int label) {

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Change;
@@ -272,6 +273,11 @@ public final class Attempt implements Graph {
   @Override
   public Visibility visibility() {
     return rights.visibility(catalog);
+  }
+
+  @Override
+  public void require(Action action) {
+    rights.require(action, "do this without the privilege " + action.words());
   }
 
   @Override

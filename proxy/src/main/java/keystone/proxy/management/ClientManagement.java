@@ -14,7 +14,8 @@ import keystone.model.catalog.TimeProperty;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Clearance;
-import keystone.proxy.access.Passwords;
+import keystone.proxy.access.RoleChanges;
+import keystone.proxy.access.SchemaRights;
 import keystone.proxy.access.TeamChanges;
 import keystone.proxy.access.UserChanges;
 import keystone.proxy.attempt.Attempt;
@@ -34,6 +35,7 @@ import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Management;
 import keystone.query.graph.OpenTransaction;
+import keystone.query.graph.Roles;
 import keystone.query.graph.Teams;
 import keystone.query.graph.Users;
 import keystone.wire.directory.Accounts;
@@ -45,7 +47,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   @Override
   public boolean changeSchema(SchemaCommand command) {
-    rights().require(Action.ALL_DBMS_PRIVILEGES, "change the schema");
+    new SchemaRights(rights(), attempt).require(command);
     try (Administration administration = services.administer()) {
       return new SchemaChanges(administration, attempt.draft()).add(command);
     }
@@ -117,10 +119,12 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   @Override
   public Users users() {
     return new UserChanges(
-        caller.identity(),
-        rights(),
-        password -> services.hashers().call(() -> Passwords.hash(password), caller.lifeline()),
-        this);
+        caller.identity(), rights(), services.hashers(), caller.lifeline(), this);
+  }
+
+  @Override
+  public Roles roles() {
+    return new RoleChanges(caller.identity(), rights(), this);
   }
 
   @Override

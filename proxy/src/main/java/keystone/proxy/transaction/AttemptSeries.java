@@ -288,6 +288,7 @@ final class AttemptSeries {
         throw reason;
       }
     }
+    client.clearance().forgetNeeds();
     services.outcomes().replays++;
   }
 

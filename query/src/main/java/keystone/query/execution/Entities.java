@@ -175,7 +175,8 @@ public final class Entities {
   public boolean isKey(VertexId vertex, int property) {
     return property != Catalog.UNKNOWN
         && property == execution.catalog().keyProperty(vertex.label())
-        && !isKeyless(vertex);
+        && !isKeyless(vertex)
+        && execution.showsKey(vertex.label());
   }
 
   /** Whether it is a new vertex of a label with a key, and does not have one yet. */
@@ -193,7 +194,7 @@ public final class Entities {
   public @Nullable Object key(VertexId vertex) {
     return isKeyless(vertex) || (hasDeletedVertices() && isDeleted(vertex))
         ? row(vertex).get(execution.catalog().keyProperty(vertex.label()))
-        : vertex.keyValue();
+        : execution.showsKey(vertex.label()) ? vertex.keyValue() : null;
   }
 
   /** The vertex from which a value's id is made. */

@@ -319,7 +319,34 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** Its id, without the memory that it takes to notice another vertex with the same. */
   public long uncheckedIdOf(VertexId vertex) {
-    return ElementIds.id(vertex, catalog().idSecret());
+    return showsKey(vertex.label())
+        ? ElementIds.id(vertex, catalog().idSecret())
+        : ElementIds.hashedId(vertex, catalog().idSecret());
+  }
+
+  /** A key is in its vertex's id, so it is the one value that a read cannot leave out. */
+  public boolean showsKey(int label) {
+    return graph.visibility().showsKey(label);
+  }
+
+  /** The vertex that a key names for this user, whether or not it exists, or null. */
+  public @Nullable VertexId vertexOfKey(int label, @Nullable Object key) {
+    return showsKey(label) ? VertexId.ofValue(label, key) : null;
+  }
+
+  @Override
+  public String elementIdOf(VertexId vertex) {
+    return showsKey(vertex.label())
+        ? ElementIds.of(vertex)
+        : ElementIds.opaque(vertex, catalog().idSecret());
+  }
+
+  /** The vertex that has an element id for this user, whether or not it exists, or null. */
+  public @Nullable VertexId vertexOfElementId(String elementId) {
+    VertexId plain = ElementIds.vertexOf(elementId);
+    return plain == null
+        ? ElementIds.vertexOfOpaque(elementId, catalog().idSecret())
+        : showsKey(plain.label()) ? plain : null;
   }
 
   @Override

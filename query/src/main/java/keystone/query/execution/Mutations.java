@@ -323,7 +323,11 @@ public final class Mutations {
     if (key == Catalog.UNKNOWN || (!replace && patch.indexOf(key) < 0)) {
       return patch;
     }
-    if (!vertex.equals(VertexId.ofValue(vertex.label(), patch.get(key)))) {
+    boolean removesHidden = patch.get(key) == null && !execution.showsKey(vertex.label());
+    if (removesHidden) {
+      return patch.only(property -> property != key);
+    }
+    if (!vertex.equals(execution.vertexOfKey(vertex.label(), patch.get(key)))) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
           "Property `%s` is the key of `%s` nodes, so it cannot be changed or removed"

@@ -13,7 +13,10 @@ public record KeyOf(int slot) implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
     VertexColumn vertices = batch.vertices(slot);
-    if (vertices.isPlain() && !vertices.isNull(0) && !execution.entities().hasDeletedVertices()) {
+    if (vertices.isPlain()
+        && !vertices.isNull(0)
+        && execution.showsKey(vertices.label(0))
+        && !execution.entities().hasDeletedVertices()) {
       return new ValueColumn(vertices.keys(), vertices.size());
     }
     ValueColumn keys = new ValueColumn(vertices.size());

@@ -15,7 +15,7 @@ public record VertexByKey(int label, Evaluator key) implements Evaluator {
     Column keys = key.evaluate(batch, execution);
     VertexColumn vertices = new VertexColumn(keys.size());
     for (int row = 0; row < keys.size(); row++) {
-      VertexId vertex = VertexId.ofValue(label, keys.value(row));
+      VertexId vertex = execution.vertexOfKey(label, keys.value(row));
       if (vertex == null) {
         vertices.addNull();
       } else {

@@ -3,6 +3,7 @@ package keystone.query.expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import keystone.cypher.function.Growth;
 import keystone.cypher.function.Operators;
@@ -58,7 +59,11 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
               id == null
                   ? null
                   : ElementIds.isHashed(id) ? hashed.get(id) : ElementIds.vertexOf(id);
-          return vertex != null && hasLabel(vertex, labelCount) ? vertex : null;
+          return vertex != null
+                  && hasLabel(vertex, labelCount)
+                  && Objects.equals(id, execution.uncheckedIdOf(vertex))
+              ? vertex
+              : null;
         };
     return Call.apply(
         (arguments, _) -> NamedVertices.in(arguments[0], vertexOf, execution),

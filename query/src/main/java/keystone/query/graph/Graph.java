@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadInput;
@@ -61,6 +62,9 @@ public interface Graph {
   default Visibility visibility() {
     return Visibility.ALL;
   }
+
+  /** Throws unless the user has a privilege. */
+  default void require(Action action) {}
 
   default WriteGuard writeGuard() {
     return WriteGuard.NONE;

@@ -38,6 +38,10 @@ public interface Management {
     throw KeystoneException.unsupported("Managing checkpoints here");
   }
 
+  default Roles roles() {
+    throw KeystoneException.unsupported("Managing roles here");
+  }
+
   default Users users() {
     throw KeystoneException.unsupported("Managing users");
   }

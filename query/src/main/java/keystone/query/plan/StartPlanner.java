@@ -13,7 +13,6 @@ import keystone.model.catalog.Unique;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ByteLists;
-import keystone.model.value.ElementIds;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
@@ -175,7 +174,7 @@ final class StartPlanner {
     if (keys != null && !ByteLists.isListOrBytes(keys)) {
       throw Columns.mismatch("a list", keys);
     }
-    return NamedVertices.in(keys, key -> VertexId.ofValue(label, key), execution);
+    return NamedVertices.in(keys, key -> execution.vertexOfKey(label, key), execution);
   }
 
   private static List<VertexId> verticesOf(@Nullable Object elementIds, Execution execution) {
@@ -183,7 +182,7 @@ final class StartPlanner {
     return NamedVertices.in(
         elementIds,
         elementId -> {
-          VertexId id = elementId instanceof String text ? ElementIds.vertexOf(text) : null;
+          VertexId id = elementId instanceof String text ? execution.vertexOfElementId(text) : null;
           return id != null && id.label() < labelCount ? id : null;
         },
         execution);

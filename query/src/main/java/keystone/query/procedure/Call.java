@@ -4,12 +4,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.value.ValueType;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
 import keystone.query.graph.Management;
+import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +46,16 @@ record Call(Execution execution, List<@Nullable Object> arguments, Set<String> r
     return execution.graph().draftCatalog();
   }
 
+  Visibility visibility() {
+    return execution.graph().visibility();
+  }
+
+  /** The catalog, for a user who has a privilege to list some of it. */
+  Catalog catalog(Action action) {
+    execution.graph().require(action);
+    return catalog();
+  }
+
   Management management() {
     return execution.graph().management();
   }
@@ -55,6 +70,33 @@ record Call(Execution execution, List<@Nullable Object> arguments, Set<String> r
       return text;
     }
     throw Columns.mismatch("a string that is not empty", argument(index));
+  }
+
+  /** Null if it is null, or was left out. */
+  @Nullable List<String> namesOrNull(int index) {
+    return argument(index) == null ? null : names(index);
+  }
+
+  List<String> names(int index) {
+    if (argument(index) instanceof List<?> list
+        && list.stream().allMatch(name -> name instanceof String text && !text.isEmpty())) {
+      return list.stream().map(String.class::cast).toList();
+    }
+    throw Columns.mismatch("strings that are not empty", argument(index));
+  }
+
+  /** False if it was left out. */
+  boolean flag(int index) {
+    return argument(index) instanceof Boolean given && given;
+  }
+
+  /** The constant that a word names, in any letter case. */
+  static <E extends Enum<E>> E oneOf(E[] choices, String word) {
+    return Stream.of(choices)
+        .filter(each -> each.name().equalsIgnoreCase(word.replace(' ', '_')))
+        .findAny()
+        .orElseThrow(
+            () -> new KeystoneException(ErrorCode.ARGUMENT, "Expected one of " + List.of(choices)));
   }
 
   long integer(int index, long ifLeftOut) {

@@ -20,6 +20,7 @@ import keystone.model.read.Rows;
 import keystone.query.execution.Execution;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
+import keystone.query.read.Sweep;
 
 /** Exact counts by label and by type. None is kept, so storage nodes count each time. */
 final class GraphCounts {
@@ -121,7 +122,7 @@ final class GraphCounts {
   void degrees(VertexColumn vertices, boolean outgoing, Degrees each) {
     for (int type = 0; vertices.size() > 0 && type < catalog.types().names().size(); type++) {
       int[] types = {type};
-      read(
+      ReadSpec count =
           new ReadSpec.Expand(
               outgoing,
               !outgoing,
@@ -131,16 +132,15 @@ final class GraphCounts {
               null,
               null,
               Limit.NONE,
-              Projection.COUNT),
-          ReadInput.of(vertices),
-          rows -> {
-            for (int group = 0; group < rows.groupCount(); group++) {
-              if (sizeOf(rows, group) > 0) {
-                each.accept(rows.input(group), types[0], sizeOf(rows, group));
-              }
-            }
-            return true;
-          });
+              Projection.COUNT);
+      try (Read read = execution.open(count, ReadInput.of(vertices))) {
+        long[] degrees = Sweep.countByInput(read, vertices.size());
+        for (int at = 0; at < degrees.length; at++) {
+          if (degrees[at] > 0) {
+            each.accept(at, type, degrees[at]);
+          }
+        }
+      }
     }
   }
 

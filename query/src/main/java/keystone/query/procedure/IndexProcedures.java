@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.IndexKind;
@@ -33,7 +34,7 @@ final class IndexProcedures {
                   + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>,"
                   + " owningConstraint: STRING OR NULL, options: MAP)",
               "What SHOW INDEXES calls.",
-              call -> list(call.catalog(), (String) call.argument(0))),
+              call -> list(call.catalog(Action.SHOW_INDEX), (String) call.argument(0))),
           Definition.action(
               Access.READ,
               "db.awaitIndexes(timeOutSeconds?: INTEGER)",

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
@@ -219,11 +218,7 @@ final class MetaProcedures {
     Map<String, Object> stats = new LinkedHashMap<>();
     stats.put("labelCount", (long) labels.size());
     stats.put("relTypeCount", (long) types.size());
-    stats.put(
-        "propertyKeyCount",
-        call.catalog().properties().names().stream()
-            .filter(name -> !LabelMarks.isHidden(name))
-            .count());
+    stats.put("propertyKeyCount", SchemaProcedures.propertyKeys(call).count());
     stats.put("nodeCount", counts.vertices(ReadSpec.ANY_LABEL, List.of()));
     stats.put("relCount", types.values().stream().mapToLong(count -> count).sum());
     stats.put("labels", labels);

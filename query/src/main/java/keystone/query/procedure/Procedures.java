@@ -20,6 +20,7 @@ public final class Procedures {
             ExpiryProcedures.ALL,
             IndexProcedures.ALL,
             MetaProcedures.ALL,
+            RoleProcedures.ALL,
             SchemaProcedures.ALL,
             SystemProcedures.ALL,
             TransactionProcedures.ALL,

@@ -2,8 +2,10 @@ package keystone.query.procedure;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
+import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.NameLimits;
@@ -22,17 +24,20 @@ final class SchemaProcedures {
               Access.READ,
               "db.labels() (label: STRING)",
               "Every label that was ever written.",
-              call -> names(labels(call.catalog()))),
+              call -> names(labels(call.catalog()), call.visibility()::listsLabel)),
           Definition.of(
               Access.READ,
               "db.relationshipTypes() (relationshipType: STRING)",
               "Every type of edge that was ever written.",
-              call -> names(call.catalog().types())),
+              call ->
+                  names(
+                      call.catalog().types(),
+                      type -> call.visibility().showsEdges(call.catalog().types().token(type)))),
           Definition.of(
               Access.READ,
               "db.propertyKeys() (propertyKey: STRING)",
               "Every property's name that was ever written.",
-              call -> names(call.catalog().properties())),
+              SchemaProcedures::propertyKeys),
           Definition.of(
               Access.READ,
               "db.schema.nodeTypeProperties() (nodeType: STRING, nodeLabels: LIST<STRING>, "
@@ -49,7 +54,7 @@ final class SchemaProcedures {
               "keystone.constraints() (id: INTEGER, name: STRING, type: STRING, entityType: STRING,"
                   + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>, isKey: BOOLEAN)",
               "What SHOW CONSTRAINTS calls.",
-              call -> constraints(call.catalog()).stream()),
+              call -> constraints(call.catalog(Action.SHOW_CONSTRAINT)).stream()),
           Definition.of(
               Access.READ,
               "keystone.checkConstraint(name: STRING)"
@@ -72,6 +77,11 @@ final class SchemaProcedures {
 
   private SchemaProcedures() {}
 
+  static Stream<List<String>> propertyKeys(Call call) {
+    Tokens all = call.catalog().properties();
+    return names(all, name -> call.visibility().listsProperty(all.token(name)));
+  }
+
   private static Tokens labels(Catalog catalog) {
     return catalog
         .labels()
@@ -82,9 +92,9 @@ final class SchemaProcedures {
   }
 
   /** No mark, nor the empty name that stands for "no label". */
-  private static Stream<List<String>> names(Tokens tokens) {
+  private static Stream<List<String>> names(Tokens tokens, Predicate<String> listed) {
     return tokens.names().stream()
-        .filter(name -> !name.isEmpty() && !LabelMarks.isHidden(name))
+        .filter(name -> !name.isEmpty() && !LabelMarks.isHidden(name) && listed.test(name))
         .map(List::of);
   }
 

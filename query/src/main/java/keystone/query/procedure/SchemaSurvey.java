@@ -62,7 +62,7 @@ final class SchemaSurvey {
           int key = catalog.keyProperty(vertex.label());
           survey.add(
               LabelMarks.labelsOf(vertex.label(), row, catalog).stream().sorted().toList(),
-              key == Catalog.UNKNOWN ? row : row.with(key, vertex.keyValue()));
+              execution.entities().isKey(vertex, key) ? row.with(key, vertex.keyValue()) : row);
         });
     return survey.rows(true);
   }

@@ -4,9 +4,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
+import keystone.model.access.AccessPolicy;
 import keystone.model.access.Role;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
+import keystone.query.graph.IfExisting;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures about users and teams. */
@@ -36,9 +38,41 @@ final class UserProcedures {
               call -> call.management().users().set(call.name(0), call.map(1))),
           Definition.action(
               Access.WRITE_SYSTEM,
-              "keystone.dropUser(name: STRING)",
+              "keystone.dropUser(name: STRING, ifExists?: BOOLEAN)",
               "Removes a user.",
-              call -> call.management().users().drop(call.name(0))),
+              call -> call.management().users().drop(call.name(0), call.flag(1))),
+          Definition.of(
+              Access.READ_SYSTEM,
+              "keystone.showUsers() (user: STRING, roles: LIST<STRING>,"
+                  + " passwordChangeRequired: BOOLEAN, suspended: BOOLEAN, home: STRING OR NULL)",
+              "What SHOW USERS calls.",
+              call -> call.management().users().list().stream().map(UserProcedures::shown)),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.createUser(name: STRING, settings: MAP, ifExisting: STRING)",
+              "What CREATE USER calls.",
+              call ->
+                  call.management()
+                      .users()
+                      .create(
+                          call.name(0),
+                          call.map(1),
+                          Call.oneOf(IfExisting.values(), call.name(2)))),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.alterUser(name: STRING, settings: MAP, ifExists?: BOOLEAN)",
+              "What ALTER USER calls.",
+              call -> call.management().users().alter(call.name(0), call.map(1), call.flag(2))),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.renameUser(name: STRING, newName: STRING, ifExists?: BOOLEAN)",
+              "What RENAME USER calls.",
+              call -> call.management().users().rename(call.name(0), call.name(1), call.flag(2))),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.changePassword(old: STRING, new: STRING)",
+              "What ALTER CURRENT USER calls.",
+              call -> call.management().users().changeOwnPassword(call.name(0), call.name(1))),
           Definition.of(
               Access.READ,
               "keystone.teams() (team: STRING, share: INTEGER, cpuMillis: INTEGER OR NULL,"
@@ -65,6 +99,15 @@ final class UserProcedures {
 
   private static List<String> roles(Call call) {
     return call.execution().graph().userRoles();
+  }
+
+  private static List<?> shown(User user) {
+    return Arrays.<@Nullable Object>asList(
+        user.name(),
+        AccessPolicy.with(user.roles(), Role.PUBLIC, true),
+        user.mustChangePassword(),
+        user.suspended(),
+        null);
   }
 
   private static List<?> user(User user) {

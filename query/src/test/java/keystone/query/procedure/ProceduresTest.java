@@ -59,6 +59,9 @@ final class ProceduresTest {
     String show = "SHOW PROCEDURES YIELD name, signature, mode WHERE name = 'keystone.dropUser'";
     assertThat(database.run(show).rows())
         .containsExactly(
-            List.of("keystone.dropUser", "keystone.dropUser(name :: String) :: ()", "DBMS"));
+            List.of(
+                "keystone.dropUser",
+                "keystone.dropUser(name :: String, ifExists :: Boolean) :: ()",
+                "DBMS"));
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.directory.client.ProxySession;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.User;
@@ -153,6 +154,22 @@ final class CalmCluster {
         });
   }
 
+  /** The rows of an auto-commit statement, or the code and the message of its failure. */
+  String outcome(int proxy, Identity identity, String statement) {
+    return await(
+        start(
+            proxy,
+            identity,
+            TransactionOptions.DEFAULT,
+            transaction -> {
+              try {
+                return autoCommit(transaction, statement, Map.of());
+              } catch (KeystoneException e) {
+                return e.code() + ": " + e.getMessage();
+              }
+            }));
+  }
+
   /** Makes every message take this much longer. */
   void delayMessages(Duration delay) {
     for (Machine machine : cluster.machines()) {
@@ -220,7 +237,11 @@ final class CalmCluster {
 
   /** Does something in such a way that proxy 1 has not heard of it. */
   void unheard(Runnable work) {
-    run(1, "RETURN 1");
+    unheard(Identity.ANONYMOUS, work);
+  }
+
+  void unheard(Identity user, Runnable work) {
+    run(1, user, "RETURN 1");
     deaf = true;
     work.run();
     deaf = false;

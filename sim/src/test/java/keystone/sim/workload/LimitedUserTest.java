@@ -1,23 +1,27 @@
 package keystone.sim.workload;
 
+import static keystone.sim.workload.RandomRights.LABELS;
+import static keystone.sim.workload.RandomRights.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,8 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Only writes are ever refused. {@code -Drights.seeds=N} runs more users and graphs.
  */
 final class LimitedUserTest {
-  private static final List<String> LABELS = List.of("Account", "Device", "Person");
-  private static final List<String> TYPES = List.of("PAID", "USED");
+
   private static final int VERTICES_PER_LABEL = 12;
   private static final int EDGES = 260;
   private static final int STATEMENTS = 700;
@@ -37,19 +40,8 @@ final class LimitedUserTest {
   private final CalmCluster whole = new CalmCluster(2);
   private final CalmCluster stripped = new CalmCluster(2);
 
-  /** A user's limits. Null is none, which permits more than a list of all that there are. */
-  private record Limits(@Nullable List<String> labels, @Nullable List<String> types) {
-    static Limits draw(Random random) {
-      List<String> labels = random.nextInt(6) == 0 ? null : someOf(LABELS, random);
-      return new Limits(
-          labels, labels != null && random.nextInt(4) == 0 ? null : someOf(TYPES, random));
-    }
-
-    private static List<String> someOf(List<String> names, Random random) {
-      List<String> shuffled = new ArrayList<>(names);
-      Collections.shuffle(shuffled, random);
-      return shuffled.subList(0, 1 + random.nextInt(2));
-    }
+  static LongStream twiceTheSeeds() {
+    return seeds().flatMap(seed -> LongStream.of(2 * seed, 2 * seed + 1));
   }
 
   static LongStream seeds() {
@@ -60,30 +52,38 @@ final class LimitedUserTest {
 
   @ParameterizedTest
   @CsvSource({"1, Account, PAID", "2, Account Device, PAID USED", "3, Device Person, USED"})
-  void isRefusedOrSeesNothingForbidden(int seed, String labels, String types) {
-    compare(seed, new Limits(List.of(labels.split(" ")), List.of(types.split(" "))), false);
+  void seesNothingForbidden(int seed, String labels, String types) {
+    compare(seed, new RandomRights(List.of(labels.split(" ")), List.of(types.split(" "))), false);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void soIsAnyOtherUserWithMoreKindsOfStatement(long seed) {
-    compare(seed, Limits.draw(new Random(new SplittableRandom(seed).nextLong())), true);
+  void norDoesAnyOtherUserWithMoreKindsOfStatement(long seed) {
+    compare(seed, RandomRights.limits(new Random(new SplittableRandom(seed).nextLong())), true);
   }
 
-  private void compare(long seed, Limits limits, boolean probing) {
-    List<String> labels = Objects.requireNonNullElse(limits.labels(), LABELS);
-    List<String> types = Objects.requireNonNullElse(limits.types(), TYPES);
-    load(whole, seed, labels, types, true);
-    load(stripped, seed, labels, types, false);
+  @ParameterizedTest
+  @MethodSource("twiceTheSeeds")
+  void norDoesAUserWithPrivilegesOfEveryKind(long seed) {
+    compare(seed, RandomRights.privileges(new Random(new SplittableRandom(seed).nextLong())), true);
+  }
+
+  private void compare(long seed, RandomRights rights, boolean probing) {
+    List<String> labels =
+        LABELS.stream()
+            .filter(label -> rights.hasPrivileges() || rights.sees(List.of(label)))
+            .toList();
+    List<String> types =
+        TYPES.stream()
+            .filter(type -> rights.hasPrivileges() || rights.sees(List.of(type)))
+            .toList();
+    load(whole, seed, rights, true);
+    load(stripped, seed, rights, false);
     Random random = new Random(seed);
     List<String> forbiddenIds = forbiddenIds();
     RandomProbes probes = new RandomProbes(random, LABELS, labels, TYPES, types, forbiddenIds);
     whole.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
-    whole.run(
-        0,
-        whole.identityOf("root"),
-        "CALL keystone.setUser('ana', {password: 'ana-secret', role: 'write', labels: %s, types: %s})"
-            .formatted(quoted(limits.labels()), quoted(limits.types())));
+    rights.commands.forEach(command -> whole.run(1, whole.identityOf("root"), command));
     Identity ana = whole.identityOf("ana");
     RandomStatements permitted = new RandomStatements(random, labels, types, true);
     RandomStatements any = new RandomStatements(random, LABELS, TYPES, false);
@@ -96,7 +96,8 @@ final class LimitedUserTest {
     int answered = 0;
     for (int i = 0; i < STATEMENTS; i++) {
       RandomStatements source = i % 3 == 0 ? permitted : any;
-      boolean writes = i % 5 == 0;
+      // A user with privileges may write what it cannot read, which the second graph would show.
+      boolean writes = i % 5 == 0 && !rights.hasPrivileges();
       boolean isProbe = probing && source.equals(any);
       String text =
           isProbe
@@ -111,7 +112,7 @@ final class LimitedUserTest {
         forbiddenIds.forEach(
             id -> check.replaceAll(each -> each.replace("'" + id + "'", "'none'")));
         assertThat(seen)
-            .as("%s: %s", limits, text)
+            .as("%s: %s", rights, text)
             .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, check));
       }
     }
@@ -126,52 +127,152 @@ final class LimitedUserTest {
             .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, text));
       }
     }
+    checkSingleWrites(rights, ana);
+    checkCommits(rights, ana, () -> random.nextBoolean() ? probes.write() : any.write());
+  }
+
+  /** A write of one kind is refused just if the user lacks that privilege. */
+  private void checkSingleWrites(RandomRights rights, Identity ana) {
+    Map<String, Boolean> allowed = new LinkedHashMap<>();
+    for (String label : LABELS) {
+      for (List<String> names : List.of(List.of(label), List.of(label, "Flagged"))) {
+        String match =
+            "MATCH (n:%s&%sFlagged) WITH n LIMIT 1 ".formatted(label, names.size() == 1 ? "!" : "");
+        boolean unseen = !rights.sees(names);
+        allowed.put(match + "SET n.v = 7", unseen || rights.allows("SET PROPERTY", names, "v"));
+        allowed.put(
+            match + "SET n:Flagged", unseen || rights.allowsLabel("SET LABEL", label, "Flagged"));
+        allowed.put(
+            match + "REMOVE n:Flagged",
+            unseen || rights.allowsLabel("REMOVE LABEL", label, "Flagged"));
+        String create = "CREATE (n:%s {id: 70})".formatted(String.join(":", names));
+        boolean creates =
+            names.stream().allMatch(each -> rights.allowsLabel("CREATE", label, each))
+                && rights.allows("SET PROPERTY", names, "id");
+        allowed.put(create, creates);
+        allowed.put(create + " DELETE n", creates && rights.allows("DELETE", names, null));
+      }
+    }
+    for (String type : TYPES) {
+      String match = "MATCH ()-[e:%s]->() WITH e LIMIT 1 ".formatted(type);
+      boolean unseen = stripped.run(0, match + "RETURN 1").isEmpty();
+      allowed.put(
+          match + "SET e.w = 7", unseen || rights.allows("SET PROPERTY", List.of(type), "w"));
+      allowed.put(match + "DELETE e", unseen || rights.allows("DELETE", List.of(type), null));
+    }
+    allowed.forEach((text, expected) ->
+        assertThat(rollingBack(whole, ana, List.of(text)).getFirst())
+            .as("%s: %s", rights, text)
+            .startsWith(expected ? "{" : "FORBIDDEN"));
+  }
+
+  /** Whatever a committed statement has changed was visible, and within the user's privileges. */
+  private void checkCommits(RandomRights rights, Identity ana, Supplier<String> writes) {
+    Identity root = whole.identityOf("root");
+    var before =
+        whole.await(whole.start(0, root, TransactionOptions.DEFAULT, WrittenChanges::stateOf));
+    for (int i = 0; i < STATEMENTS / 10; i++) {
+      String text = writes.get();
+      whole.await(
+          whole.start(
+              0,
+              ana,
+              TransactionOptions.DEFAULT,
+              open -> {
+                if (rowsOf(open, List.of(text)).getLast().startsWith("{")) {
+                  open.commit();
+                }
+                return true;
+              }));
+      var after =
+          whole.await(whole.start(0, root, TransactionOptions.DEFAULT, WrittenChanges::stateOf));
+      assertThat(WrittenChanges.forbidden(before, after, rights))
+          .as("%s: %s", rights, text)
+          .isEmpty();
+      assertThat(after.keySet())
+          .as("%s: %s", rights, text)
+          .containsAll(after.values().stream().flatMap(each -> each.ends().stream()).toList());
+      before = after;
+    }
+    assertThat(
+            whole.run(
+                0,
+                root,
+                "CALL keystone.checkConstraint('Person_mail') YIELD missing, stray RETURN missing + stray"))
+        .isEqualTo("[0]");
   }
 
   /** The element ids of some forbidden vertices and edges, which a user may have come by. */
   private List<String> forbiddenIds() {
     String ids =
-        whole.run(0, "MATCH (a)-[e {w: 99}]->() RETURN elementId(e) LIMIT 20")
+        whole.run(0, "MATCH (a)-[e {secret: true}]->() RETURN elementId(e) LIMIT 20")
             + whole.run(0, "MATCH (a {secret: true}) RETURN elementId(a)");
     return Pattern.compile("\\[(.*?)]").matcher(ids).results().map(id -> id.group(1)).toList();
   }
 
-  /** A forbidden edge has the weight 99, on which one of the statements' tests fails. */
-  private static void load(
-      CalmCluster cluster, long seed, List<String> labels, List<String> types, boolean all) {
+  /** A hidden weight is 99, on which one of the statements' tests fails. */
+  private static void load(CalmCluster cluster, long seed, RandomRights rights, boolean all) {
     Random random = new Random(seed);
-    cluster.run(0, "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS UNIQUE");
-    cluster.run(0, "CREATE CONSTRAINT FOR (n:Person) REQUIRE n.id IS UNIQUE");
+    List<String> keyed = List.of("Account", "Person");
+    // A label that is in use gets no key.
+    cluster.run(
+        0, "CREATE (:Device {id: 0, v: 0, mail: 0, w: 0, secret: true, hit: 0, seen: 0, n: 0})");
+    for (String label : keyed) {
+      cluster.run(
+          0,
+          (all || rights.readsKey(label)
+                  ? "CREATE CONSTRAINT FOR (n:%s) REQUIRE n.id IS UNIQUE"
+                  : "CREATE (:%s)")
+              .formatted(label));
+    }
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Person) REQUIRE n.mail IS UNIQUE");
+    cluster.run(0, "MATCH (n) DELETE n");
     cluster.run(0, "CREATE INDEX FOR ()-[e:PAID]-() ON (e.w)");
     cluster.run(0, "CREATE INDEX FOR (n:Device) ON (n.v)");
     List<String> parts = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
     for (String label : LABELS) {
       for (int id = 0; id < VERTICES_PER_LABEL; id++) {
-        String flag = random.nextInt(3) == 0 ? ":Flagged" : "";
-        int value = random.nextInt(4);
-        if (all || labels.contains(label)) {
+        List<String> names =
+            id == 10 || (id != 11 && random.nextInt(3) == 0)
+                ? List.of(label, "Flagged")
+                : List.of(label);
+        Map<String, Object> row =
+            new TreeMap<>(
+                Map.of(
+                    "id", id, "v", random.nextInt(4), "mail", id, "secret", !rights.sees(names)));
+        row.keySet()
+            .removeIf(key ->
+                !all
+                    && !(key.equals("id") && keyed.contains(label)
+                        ? rights.readsKey(label)
+                        : rights.allows("READ", names, key)));
+        if ((rights.sees(names) && seen.add(label + id)) || all) {
           parts.add(
-              "(%1$s%2$d:%1$s%3$s {id: %2$d, v: %4$d, mail: %2$d, secret: %5$b})"
-                  .formatted(label, id, flag, value, !labels.contains(label)));
+              "(%s%d:%s %s)"
+                  .formatted(label, id, String.join(":", names), row.toString().replace('=', ':')));
         }
       }
     }
     for (int i = 0; i < EDGES; i++) {
-      String from = LABELS.get(random.nextInt(LABELS.size()));
-      String to = LABELS.get(random.nextInt(LABELS.size()));
-      String type = TYPES.get(random.nextInt(TYPES.size()));
-      int start = random.nextInt(1 + random.nextInt(VERTICES_PER_LABEL));
-      int end = random.nextInt(VERTICES_PER_LABEL);
-      int weight = random.nextInt(8);
-      boolean permitted = labels.contains(from) && labels.contains(to) && types.contains(type);
-      if (all || permitted) {
-        parts.add(
-            "(%s%d)-[:%s {w: %d}]->(%s%d)"
-                .formatted(from, start, type, permitted ? weight : 99, to, end));
+      String from =
+          LABELS.get(random.nextInt(LABELS.size()))
+              + random.nextInt(1 + random.nextInt(VERTICES_PER_LABEL));
+      String to = LABELS.get(random.nextInt(LABELS.size())) + random.nextInt(VERTICES_PER_LABEL);
+      List<String> type = List.of(TYPES.get(random.nextInt(TYPES.size())));
+      String weight = "w: " + random.nextInt(8);
+      boolean shows = seen.containsAll(List.of(from, to)) && rights.sees(type);
+      String row =
+          !shows
+              ? "w: 99, secret: true"
+              : rights.allows("READ", type, "w") ? weight : all ? "w: 99" : "";
+      if (all || shows) {
+        parts.add("(%s)-[:%s {%s}]->(%s)".formatted(from, type.getFirst(), row, to));
       }
     }
-    cluster.run(0, "CREATE " + String.join(", ", parts));
+    if (!parts.isEmpty()) {
+      cluster.run(0, "CREATE " + String.join(", ", parts));
+    }
   }
 
   /** The rows of statements in one transaction, sorted, or the code of its failure. */
@@ -197,9 +298,5 @@ final class LimitedUserTest {
     }
     Collections.sort(rows);
     return rows;
-  }
-
-  private static String quoted(@Nullable List<String> names) {
-    return names == null ? "null" : names.stream().collect(Collectors.joining("', '", "['", "']"));
   }
 }

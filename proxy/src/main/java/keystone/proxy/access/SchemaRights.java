@@ -1,0 +1,102 @@
+package keystone.proxy.access;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.cypher.ast.SchemaCommand;
+import keystone.model.access.Action;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
+import keystone.model.read.Filter;
+import keystone.model.read.ReadSpec;
+import keystone.query.graph.Graph;
+
+/**
+ * Holds a schema command against a user's rights. One who does not administer the whole database
+ * manages the indexes and constraints only of its own labels and types: those that it may create,
+ * and read whole.
+ */
+public record SchemaRights(Clearance clearance, Graph graph) {
+  public void require(SchemaCommand command) {
+    Catalog catalog = graph.draftCatalog();
+    switch (command) {
+      case SchemaCommand.CreateIndex index ->
+          requireOwn(
+              Action.CREATE_INDEX, index.onEdges(), index.labelsOrTypes(), index.properties());
+      case SchemaCommand.DropIndex drop -> {
+        clearance.require(Action.DROP_INDEX, "change the schema");
+        catalog.declaredIndexes().stream()
+            .filter(index -> index.name().equals(drop.name()))
+            .forEach(index ->
+                requireOwn(
+                    Action.DROP_INDEX, index.onEdges(), catalog.subjectsOf(index), List.of()));
+      }
+      case SchemaCommand.CreateConstraint constraint ->
+          requireOwn(
+              Action.CREATE_CONSTRAINT,
+              false,
+              List.of(constraint.label()),
+              constraint.properties());
+      case SchemaCommand.DropConstraint drop -> {
+        clearance.require(Action.DROP_CONSTRAINT, "change the schema");
+        Stream.concat(
+                Stream.ofNullable(catalog.unique(drop.name())).map(Unique::label),
+                catalog.keys().stream()
+                    .filter(key -> key.name().equals(drop.name()))
+                    .map(Catalog.Key::label))
+            .forEach(label ->
+                requireOwn(
+                    Action.DROP_CONSTRAINT,
+                    false,
+                    List.of(catalog.labels().name(label)),
+                    List.of()));
+      }
+    }
+  }
+
+  private void requireOwn(
+      Action action, boolean onEdges, List<String> names, List<String> properties) {
+    clearance.require(action, "change the schema");
+    if (clearance.uses(Action.ALL_DBMS_PRIVILEGES, "change the schema")) {
+      return;
+    }
+    for (String name : names) {
+      Element element = onEdges ? Element.edge(name) : Element.vertex(name);
+      clearance.require(
+          "change the schema of "
+              + element
+              + ", which takes the rights to create them and to read them whole",
+          rights ->
+              rights.allowsAll(List.of(Action.CREATE, Action.TRAVERSE, Action.READ), element));
+      if (action == Action.CREATE_CONSTRAINT && !seesAll(onEdges, name, properties)) {
+        throw Clearance.forbidden(
+            "constrain " + element + ", since some of them can be hidden from it");
+      }
+    }
+    // Here, so that they count against the team.
+    Catalog catalog = graph.catalog();
+    List<String> subjects = (onEdges ? catalog.types() : catalog.labels()).missing(names);
+    List<String> keys = catalog.properties().missing(properties);
+    if (!subjects.isEmpty() || !keys.isEmpty()) {
+      graph.createTokens(onEdges ? List.of() : subjects, onEdges ? subjects : List.of(), keys);
+    }
+  }
+
+  /** A constraint's build tells of the elements that break it. */
+  private boolean seesAll(boolean onEdges, String name, List<String> properties) {
+    Catalog catalog = graph.catalog();
+    if (onEdges) {
+      return graph.visibility().showsAllVertices(ReadSpec.ANY_LABEL, Filter.KEY);
+    }
+    int[] told =
+        IntStream.concat(
+                IntStream.of(Filter.KEY), properties.stream().mapToInt(catalog.properties()::token))
+            .toArray();
+    return IntStream.concat(
+            IntStream.of(catalog.labels().token(name)),
+            LabelMarks.giving(name, catalog.labels(), catalog.properties()).stream()
+                .mapToInt(LabelMarks.Mark::carrier))
+        .allMatch(carrier -> graph.visibility().showsAllVertices(carrier, told));
+  }
+}
