@@ -9,6 +9,10 @@
   <artifactId>keystone-query</artifactId>
   <dependencies>
     <dependency>
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-queryparser</artifactId>
+    </dependency>
+    <dependency>
       <groupId>keystone</groupId>
       <artifactId>keystone-cypher</artifactId>
       <version>${project.version}</version>

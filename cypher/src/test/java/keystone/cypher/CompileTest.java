@@ -43,7 +43,7 @@ class CompileTest {
           LOAD CSV FROM 'x' AS r RETURN r                 @ UNSUPPORTED @ keystone import
           INSERT (:A)                                     @ UNSUPPORTED @ insert clause
           CREATE DATABASE d                               @ UNSUPPORTED @ create database
-          CREATE TEXT INDEX FOR (a:A) ON a.x              @ UNSUPPORTED @ TEXT index
+          CREATE VECTOR INDEX FOR (a:A) ON a.x            @ UNSUPPORTED @ VECTOR index
           MATCH ANY SHORTEST (a)-->+(b), (c) RETURN c     @ SYNTAX @ the only one in its MATCH
           MATCH SHORTEST 0 (a)-->+(b) RETURN a            @ SYNTAX @ greater than 0
           RETURN 1 IS :: INTEGER NOT NULL | STRING        @ SYNTAX @ must be nullable

@@ -3,6 +3,7 @@ package keystone.model.catalog;
 import java.util.Map;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.search.TermScheme;
 
 /**
  * A kind of index, with all that decides which entries a value has.
@@ -16,7 +17,16 @@ public record IndexType(IndexKind kind, String analyzer) {
 
   /** The {@code indexConfig} that SHOW INDEXES gives. */
   public Map<String, Object> settings() {
-    return Map.of();
+    return kind.settings(analyzer);
+  }
+
+  /** Whether its files list rows under the terms of their values, and not by whole values. */
+  public boolean hasTerms() {
+    return kind != IndexKind.RANGE;
+  }
+
+  public TermScheme terms() {
+    return kind.terms(analyzer);
   }
 
   public static IndexType read(ByteReader in) {

@@ -24,7 +24,12 @@ public enum Comparison {
    * filter reads no row where an index serves, so it may give other vertices too. It gives only
    * their {@link keystone.model.VertexId#key()}s.
    */
-  MAY_DIFFER;
+  MAY_DIFFER,
+  /**
+   * Every row passes, but a scan may leave out those that an index shows to lack what the operand,
+   * a {@link keystone.model.search.Search}, asks for. So the reader must test the rows itself.
+   */
+  MAY_MATCH;
 
   public boolean test(@Nullable Object stored, @Nullable Object operand) {
     return switch (this) {
@@ -43,6 +48,7 @@ public enum Comparison {
       case IS_NULL -> stored == null;
       case IS_NOT_NULL -> stored != null;
       case MAY_DIFFER -> !Objects.equals(stored, operand);
+      case MAY_MATCH -> true;
     };
   }
 }

@@ -3,6 +3,7 @@ package keystone.model.read;
 import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.search.Search;
 import keystone.model.value.IndexedList;
 import keystone.model.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,21 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
   }
 
   static Filter read(ByteReader in) {
-    return new Filter(in.readVarInt(), in.readEnum(COMPARISONS), ValueCodec.read(in));
+    int property = in.readVarInt();
+    Comparison comparison = in.readEnum(COMPARISONS);
+    return new Filter(
+        property,
+        comparison,
+        comparison == Comparison.MAY_MATCH ? Search.read(in) : ValueCodec.read(in));
   }
 
   void write(ByteWriter out) {
     out.writeVarInt(property);
     out.writeEnum(comparison);
-    ValueCodec.write(out, operand);
+    if (comparison == Comparison.MAY_MATCH && operand instanceof Search search) {
+      search.write(out);
+    } else {
+      ValueCodec.write(out, operand);
+    }
   }
 }

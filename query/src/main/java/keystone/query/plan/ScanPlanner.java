@@ -23,6 +23,7 @@ import keystone.query.expression.Call;
 import keystone.query.expression.Slot;
 import keystone.query.read.EdgeSlots;
 import keystone.query.read.PushedFilter;
+import keystone.query.read.PushedSearch;
 import keystone.query.read.ScanStep;
 import keystone.query.read.Scanned;
 import keystone.query.read.ScannedEdges;
@@ -79,6 +80,7 @@ final class ScanPlanner {
       return;
     }
     order.move(Route.Kind.VERTICES, node);
+    SearchPlanner search = SearchPlanner.find(context, predicates, node, false, label);
     List<PushedFilter> filters =
         predicates.takeConstant(node, test -> predicates.isStored(label, test.key()));
     for (PushedFilter onKey :
@@ -93,7 +95,10 @@ final class ScanPlanner {
 
     builder.add(
         new ScanStep(
-            new ScannedVertices(label, read), join, context.indexes(false, label, Index::ready)));
+            new ScannedVertices(label, read),
+            join,
+            compile(search, join),
+            context.indexes(false, label, Index::ready)));
     builder.scope.bind(node, new Binding.Vertex(read.slot(), label, false));
   }
 
@@ -102,13 +107,16 @@ final class ScanPlanner {
     order.move(Route.Kind.EDGES, link.name());
     PathPattern.Relationship syntax = (PathPattern.Relationship) link.syntax();
     int[] types = context.typesToRead(syntax.types());
+    SearchPlanner search = SearchPlanner.find(context, predicates, link.name(), true, types[0]);
     List<PushedFilter> filters = predicates.takeConstant(link.name(), _ -> true);
     PushedFilter join = takeJoin(link.name(), _ -> true);
     int start = builder.newSlot();
     int end = builder.newSlot();
     EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
     Scanned edges = new ScannedEdges(Text.of(link, false), edge, filters);
-    builder.add(new ScanStep(edges, join, context.indexes(true, types[0], Index::ready)));
+    builder.add(
+        new ScanStep(
+            edges, join, compile(search, join), context.indexes(true, types[0], Index::ready)));
     uniqueness.addScannedEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
     if (syntax.arrow() == PathPattern.Arrow.EITHER) {
@@ -118,6 +126,14 @@ final class ScanPlanner {
       bindVertex(link.from(reversed), start);
       bindVertex(link.to(reversed), end);
     }
+  }
+
+  /** A join shares one scan among a whole batch of rows, which beats a search for every few. */
+  private @Nullable PushedSearch compile(
+      @Nullable SearchPlanner search, @Nullable PushedFilter join) {
+    return search == null || !search.isReady() || (join != null && search.isCorrelated())
+        ? null
+        : search.compile(builder);
   }
 
   /** An undirected link matches each edge from each of its ends, and a self-loop once. */
@@ -204,6 +220,11 @@ final class ScanPlanner {
   private int selectivity(String variable, boolean onEdges, int labelOrType) {
     Map<String, String> indexes = context.indexes(onEdges, labelOrType, _ -> true);
     int sum = 0;
+    if (!order.isPlain()
+        && SearchPlanner.find(context, predicates, variable, onEdges, labelOrType) != null) {
+      order.noteIndex();
+      sum += 4 * 16;
+    }
     for (Predicates.Test test : predicates.testsOn(variable)) {
       boolean indexed =
           !order.isPlain()

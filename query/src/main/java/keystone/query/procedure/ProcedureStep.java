@@ -14,6 +14,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
 import org.jspecify.annotations.Nullable;
@@ -54,15 +55,17 @@ public final class ProcedureStep extends StreamingStep {
       for (Column column : columns) {
         values.add(column.value(row));
       }
-      Iterator<? extends List<?>> results =
-          body.rows(Call.checked(procedure, execution, values, read)).iterator();
-      while (results.hasNext()) {
-        List<List<?>> some = new ArrayList<>();
-        while (some.size() < Batch.ROWS && results.hasNext()) {
-          some.add(results.next());
-        }
-        if (!next.accept(joined(batch, row, some))) {
-          return false;
+      try (Memory.Scope _ = execution.memory().enter()) {
+        Iterator<? extends List<?>> results =
+            body.rows(Call.checked(procedure, execution, values, read)).iterator();
+        while (results.hasNext()) {
+          List<List<?>> some = new ArrayList<>();
+          while (some.size() < Batch.ROWS && results.hasNext()) {
+            some.add(results.next());
+          }
+          if (!next.accept(joined(batch, row, some))) {
+            return false;
+          }
         }
       }
     }

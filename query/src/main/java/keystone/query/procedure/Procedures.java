@@ -18,6 +18,7 @@ public final class Procedures {
     Stream.of(
             CheckpointProcedures.ALL,
             ExpiryProcedures.ALL,
+            FullTextProcedures.ALL,
             IndexProcedures.ALL,
             MetaProcedures.ALL,
             RoleProcedures.ALL,

@@ -21,6 +21,7 @@ import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.PropertyName;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
@@ -38,6 +39,7 @@ public final class ScanStep extends StreamingStep {
   private final Scanned scanned;
   private final PropertySlots properties;
   private final @Nullable PushedFilter join;
+  private final @Nullable PushedSearch search;
   private final Map<String, String> indexes;
   private int joinSlot;
   private int[] outputs = {};
@@ -53,7 +55,12 @@ public final class ScanStep extends StreamingStep {
    * @param indexes for EXPLAIN, the names of the ready indexes, by the property that each leads
    *     with
    */
-  public ScanStep(Scanned scanned, @Nullable PushedFilter join, Map<String, String> indexes) {
+  public ScanStep(
+      Scanned scanned,
+      @Nullable PushedFilter join,
+      @Nullable PushedSearch search,
+      Map<String, String> indexes) {
+    this.search = search;
     this.scanned = scanned;
     this.properties = scanned.properties();
     this.join = join;
@@ -92,6 +99,23 @@ public final class ScanStep extends StreamingStep {
 
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
+    // Which rows a search lets through varies, and that must not show in a stable order.
+    int together = search == null ? batch.size() : stable ? 1 : search.rowsPerScan();
+    if (together >= batch.size()) {
+      return scan(execution, batch, next);
+    }
+    for (int from = 0; from < batch.size(); from += together) {
+      int[] rows = IntStream.range(from, Math.min(batch.size(), from + together)).toArray();
+      try (Memory.Scope _ = execution.memory().enter()) {
+        if (!scan(execution, batch.select(rows, rows.length), next)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean scan(Execution execution, Batch batch, Sink next) {
     List<Filter> filters = new ArrayList<>(PushedFilter.resolve(scanned.filters(), execution));
     HashJoin pairing = null;
     if (join != null) {
@@ -100,6 +124,9 @@ public final class ScanStep extends StreamingStep {
         return true;
       }
       filters.add(pairing.filter(join.with(null, execution).property()));
+    }
+    if (search != null) {
+      filters.addAll(search.filters(execution, batch));
     }
     int[] tokens = properties.tokens(execution, 0);
     Limit limit =
@@ -170,7 +197,9 @@ public final class ScanStep extends StreamingStep {
   @Override
   public Description describe() {
     Optional<String> index =
-        leadingProperties().map(indexes::get).filter(Objects::nonNull).findFirst();
+        Optional.ofNullable(search)
+            .map(terms -> terms.index().name())
+            .or(() -> leadingProperties().map(indexes::get).filter(Objects::nonNull).findFirst());
     return new Description(
         scanned.operator(index.isPresent()),
         scanned

@@ -38,7 +38,9 @@ public record Client(Database database, History history, RandomGenerator random)
         transaction.runAndCommit(transaction.prepare(statement), Map.of(), IGNORE);
       }
     }
-    return administer(Index.FLAG.create()) && write(history.openAccounts());
+    return administer(Index.FLAG.create())
+        && administer(Index.MEMOS.create())
+        && write(history.openAccounts());
   }
 
   public boolean writeAnything() {
@@ -54,7 +56,8 @@ public record Client(Database database, History history, RandomGenerator random)
   /** Creates an index or, less often, drops one. */
   public boolean changeAnyIndex() {
     Index index = Index.values()[random.nextInt(Index.values().length)];
-    return administer(random.nextInt(4) == 0 ? index.drop() : index.create());
+    return administer(
+        random.nextInt(4) == 0 && index.mayBeDropped() ? index.drop() : index.create());
   }
 
   /**

@@ -46,6 +46,11 @@ public enum Question {
   GUESTS_BY_BIRTH("MATCH (g:Guest) WHERE g.op >= 0 RETURN g.id, g.op"),
   TOUCHED(
       "MATCH (a)-[e:PAID]->(b) WHERE e.touches IN [1, 2] RETURN type(e), a.id, b.id, e.op, e.touches"),
+  GUESTS_WITH_H("MATCH (g:Guest) WHERE g.id CONTAINS 'h' RETURN g.id, g.op"),
+  ODD_OR_BIRCH(
+      "CALL db.index.fulltext.queryNodes('MEMOS', '\"mark odd\" OR burch~1') YIELD node RETURN node.id"),
+  TOUCHED_NEARBY(
+      "MATCH (a)-[e:PAID]->(b) WHERE point.distance(e.at, point({x: 1, y: 0.1})) < 0.5 RETURN type(e), a.id, b.id, e.op, e.touches"),
   NEWEST_TIPS(
       "MATCH (a)-[e:TIPPED]->(g) RETURN type(e), a.id, g.id, e.op, e.touches ORDER BY e.op DESC LIMIT 2");
 
@@ -116,6 +121,19 @@ public enum Question {
                   .map(a -> List.of(a.getKey()));
           case TOUCHED ->
               graph.edges(edge -> edge.touches() == 1 || edge.touches() == 2).stream()
+                  .map(Question::row);
+          case GUESTS_WITH_H ->
+              graph.guestsBornBy.entrySet().stream()
+                  .filter(g -> g.getKey().contains("h"))
+                  .map(g -> List.of(g.getKey(), g.getValue()));
+          case ODD_OR_BIRCH ->
+              Stream.concat(
+                      graph.accounts.keySet().stream()
+                          .filter(id -> graph.account(id).mark() % 2 == 1),
+                      graph.members.stream().filter("birch"::equals))
+                  .map(List::of);
+          case TOUCHED_NEARBY ->
+              graph.edges(edge -> edge.touches() > 0 && edge.operation() % 2 == 1).stream()
                   .map(Question::row);
           case NEWEST_TIPS ->
               graph.edges(edge -> edge.type().equals("TIPPED")).reversed().stream()

@@ -70,12 +70,14 @@ public record Write(
             + "WITH a, b, COUNT { (a)-[:PAID]->(b) } AS saw CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
             + RECORDED
             + " RETURN saw"),
-    MARK("MATCH (a:Account {id: $a}) SET a.mark = $op" + RECORDED),
+    MARK(
+        "MATCH (a:Account {id: $a}) SET a.mark = $op, a.memo = 'Mark ' + ['even', 'odd'][$op % 2]"
+            + RECORDED),
     FLAG(
         "MATCH (a:Account {id: $a}) SET a.flag = [false, false, true, null][$amount % 4]"
             + RECORDED),
     TOUCH(
-        "MATCH (:Account {id: $a})-[e:PAID {op: $amount}]->() SET e.touches = e.touches + 1"
+        "MATCH (:Account {id: $a})-[e:PAID {op: $amount}]->() SET e.touches = e.touches + 1, e.at = point({x: e.op % 2, y: 0})"
             + RECORDED),
     UNPAY("MATCH (:Account {id: $b})<-[e:PAID {op: $amount}]-() DELETE e" + RECORDED),
     ARRIVE(

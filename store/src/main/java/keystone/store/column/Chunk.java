@@ -94,6 +94,12 @@ public final class Chunk {
     };
   }
 
+  /** A row's value for a token, or null. */
+  public @Nullable Object valueOf(int token, int row) {
+    int column = shape.find(token);
+    return column < 0 ? null : value(column, row);
+  }
+
   /**
    * A reader at a row's value in a column of the kind {@link Shape#VALUE}, or null if it has none.
    */

@@ -9,6 +9,7 @@ import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.page.Footer;
 import keystone.store.page.PageWriter;
 import keystone.store.segment.VertexKey;
+import keystone.store.terms.TermFile;
 import keystone.store.tier.StoredObject;
 import keystone.store.tier.Tiers;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's handle on an index file.
  *
- * <p>The file is sorted {@link IndexRun runs} of entries, each small enough to sort in memory. A
- * page is one framed {@link Chunk}, whose columns are the vertex's label and key, the edge's id if
- * edges are indexed, and the indexed properties. A row without the first property has no entry.
+ * <p>An index of terms has a {@link TermFile}. That of a range index is sorted {@link IndexRun
+ * runs} of entries, each small enough to sort in memory. A page is one framed {@link Chunk}, whose
+ * columns are the vertex's label and key, the edge's id if edges are indexed, and the indexed
+ * properties. A row without the first property has no entry.
  *
  * <p>Since version 2, an entry whose values are long goes without them into a <em>bare</em> run,
  * whose fences are null. Only its filter can rule such a run out.
@@ -38,6 +40,7 @@ public final class IndexObject extends StoredObject {
 
   private final int indexId;
   private final int columns;
+  private final boolean hasTerms;
 
   /** The decoded footer. */
   public record Contents(boolean everyRowHasEntry, List<IndexRun> runs) implements Footer {
@@ -51,6 +54,7 @@ public final class IndexObject extends StoredObject {
     super(file.name(), file.sizeBytes(), file.footerBytes());
     indexId = file.indexId();
     columns = file.properties().size();
+    hasTerms = file.type().hasTerms();
   }
 
   /** The handle of a file that is not empty. The tiers know nothing of an inline one. */
@@ -74,13 +78,16 @@ public final class IndexObject extends StoredObject {
     return target.set(entries.farLabel(row), key, text);
   }
 
-  /** The footer, if it is in memory at the moment. */
+  /** A range index's footer, if it is in memory at the moment. */
   public @Nullable Contents footer() {
     return (Contents) keptFooter();
   }
 
   @Override
-  protected Contents decode(ByteReader in) {
+  protected Footer decode(ByteReader in) {
+    if (hasTerms) {
+      return new TermFile(in);
+    }
     PageWriter.checkFormat(in, MAGIC, FORMAT_VERSION, "index file");
     return new Contents(in.readBoolean(), in.readList(from -> new IndexRun(from, columns)));
   }

@@ -26,7 +26,7 @@ import keystone.store.segment.VertexKey;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an {@link IndexObject index file} from a segment's rows, holding one run at a time. */
-public final class IndexWriter {
+public final class IndexWriter implements EntryWriter {
   /**
    * A lookup asks every partition, so a false positive has to be rare across all of them: at this
    * strength, about one in 100,000.
@@ -41,9 +41,6 @@ public final class IndexWriter {
 
   /** What a writer takes before it has an entry. */
   private static final int FIXED_BYTES = 10 << 10;
-
-  /** Its sink holds one part of the file while another is in flight. */
-  private static final int SINK_BYTES = 16 << 20;
 
   private final Index index;
   private final int[] properties;
@@ -93,7 +90,7 @@ public final class IndexWriter {
     pages = new PageWriter(sink, IndexObject.MAGIC, IndexObject.FORMAT_VERSION);
   }
 
-  /** Adds a vertex's row, or some of its outgoing edges. */
+  @Override
   public void add(VertexKey vertex, Chunk rows) {
     for (int i = 0; i < properties.length; i++) {
       sources[i] = rows;
@@ -115,11 +112,7 @@ public final class IndexWriter {
     }
   }
 
-  /**
-   * Adds vertices' rows, column by column.
-   *
-   * @param values gives a chunk with a property's value for each key, or null if none has one
-   */
+  @Override
   public void add(Chunk keys, IntFunction<@Nullable Chunk> values) {
     for (int i = 0; i < properties.length; i++) {
       Chunk found = values.apply(properties[i]);
@@ -140,13 +133,12 @@ public final class IndexWriter {
     }
   }
 
-  /**
-   * Says how many rows the segment has for the index, if those with no entry were not all added.
-   */
+  @Override
   public void noteAllRows(long count) {
     rowCount = count;
   }
 
+  @Override
   public long memoryBytes() {
     return FIXED_BYTES
         + 2 * integers.memoryBytes()
@@ -157,9 +149,7 @@ public final class IndexWriter {
         + Math.min(SINK_BYTES, pages.sizeBytes());
   }
 
-  /**
-   * Ends the file, and returns once it is durable. Nothing is stored if there are no rows at all.
-   */
+  @Override
   public IndexFile finish() {
     boolean everyRowHasEntry = entryCount == rowCount;
     if (integers.rows() + entries.rows() > 0) {

@@ -14,6 +14,7 @@ import keystone.model.Direction;
 import keystone.model.catalog.Index;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
+import keystone.store.index.EntryWriter;
 import keystone.store.index.IndexWriter;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
@@ -23,6 +24,7 @@ import keystone.store.segment.ColumnCopies;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentWriter;
 import keystone.store.segment.VertexKey;
+import keystone.store.terms.TermFileWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,10 @@ final class IndexPass implements SegmentWriter.Listener {
   /** A label or an edge type, and what the pass has seen of it. */
   private static final class Subject {
     final Int2ObjectMap<List<Build>> byFirstProperty = new Int2ObjectOpenHashMap<>();
+
+    /** Those that may find an entry in a row without their first property. */
+    final List<Build> ofTerms = new ArrayList<>(0);
+
     final IntSet indexed = new IntOpenHashSet();
     final IntSet found = new IntOpenHashSet();
     boolean foundAll = true;
@@ -73,10 +79,12 @@ final class IndexPass implements SegmentWriter.Listener {
       builds.add(new Build(index, subject));
       subject.indexes++;
       subject.indexed.addAll(index.properties());
-      subject
-          .byFirstProperty
-          .computeIfAbsent((int) index.properties().getFirst(), _ -> new ArrayList<>())
-          .add(builds.getLast());
+      List<Build> fedAlike =
+          index.type().hasTerms()
+              ? subject.ofTerms
+              : subject.byFirstProperty.computeIfAbsent(
+                  (int) index.properties().getFirst(), _ -> new ArrayList<>());
+      fedAlike.add(builds.getLast());
     }
   }
 
@@ -93,6 +101,9 @@ final class IndexPass implements SegmentWriter.Listener {
   public void add(VertexKey vertex, int tag, Chunk rows) {
     Subject subject = requireNonNull(subjectOf(vertex.label(), tag));
     subject.rows += rows.rows();
+    for (Build build : subject.ofTerms) {
+      build.feed(writer -> writer.add(vertex, rows));
+    }
     for (int column = 0; column < rows.shape().columns(); column++) {
       subject.found.add(rows.shape().token(column));
       for (Build build :
@@ -126,6 +137,9 @@ final class IndexPass implements SegmentWriter.Listener {
             subject.foundAll &= label.listsAll();
             ColumnReader columns = new ColumnReader(source, label, subject.indexed);
             while (columns.next()) {
+              for (Build build : subject.ofTerms) {
+                build.feed(writer -> writer.add(columns.keys(), columns::values));
+              }
               subject.byFirstProperty.forEach((property, some) -> {
                 if (columns.values(property) != null) {
                   some.forEach(
@@ -175,7 +189,7 @@ final class IndexPass implements SegmentWriter.Listener {
     return fits;
   }
 
-  private record Output(BlobSink sink, InlineSink small, IndexWriter entries) {}
+  private record Output(BlobSink sink, InlineSink small, EntryWriter entries) {}
 
   /** One index's file, which takes nothing until it has an entry. */
   private final class Build {
@@ -197,14 +211,20 @@ final class IndexPass implements SegmentWriter.Listener {
         if (!isLeft) {
           BlobSink sink = context.newSink(".idx");
           InlineSink small = new InlineSink(sink, IndexPass.this::claimInlineRoom);
-          output = new Output(sink, small, new IndexWriter(index, small, context.limits));
+          output =
+              new Output(
+                  sink,
+                  small,
+                  index.type().hasTerms()
+                      ? new TermFileWriter(index, context.catalog, small, context.limits)
+                      : new IndexWriter(index, small, context.limits));
           protectedBuild = mustAdvance && protectedBuild == null ? this : protectedBuild;
         }
       }
       return !isLeft;
     }
 
-    void feed(Consumer<IndexWriter> rows) {
+    void feed(Consumer<EntryWriter> rows) {
       if (begin()) {
         Output open = requireNonNull(output);
         rows.accept(open.entries);

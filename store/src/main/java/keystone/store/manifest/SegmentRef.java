@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.IndexType;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
@@ -43,7 +45,7 @@ public record SegmentRef(
   /** About what a replica holds for a reference, or an index file's, that has no handle. */
   private static final int UNOPENED_BYTES = 300;
 
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   private static final Age[] AGES = Age.values();
 
   /** An inline file is in the manifest and in the log, and its footer is decoded. */
@@ -136,6 +138,10 @@ public record SegmentRef(
    * The file of one index over one segment. It repeats the index's definition, so that a read needs
    * no catalog to use it.
    *
+   * @param type absent before version 6, as is the mark
+   * @param mark for a file of terms, the mark of the only rows that it holds, or {@link
+   *     Catalog#UNKNOWN}
+   * @param properties for a file of terms, as a {@link keystone.model.search.Search} names them
    * @param name empty if no object was made: the file is inline, or the segment has nothing of the
    *     label or type
    * @param inline all of a file that is too small to be worth an object, or else nothing
@@ -144,6 +150,8 @@ public record SegmentRef(
       int indexId,
       boolean onEdges,
       int labelOrType,
+      IndexType type,
+      int mark,
       List<Integer> properties,
       String name,
       long sizeBytes,
@@ -152,11 +160,23 @@ public record SegmentRef(
     private static final ByteBuffer NOT_INLINE = ByteBuffer.allocate(0);
 
     public static IndexFile of(Index index, String name, long sizeBytes, int footerBytes) {
+      return of(index, Catalog.UNKNOWN, index.properties(), name, sizeBytes, footerBytes);
+    }
+
+    public static IndexFile of(
+        Index index,
+        int mark,
+        List<Integer> properties,
+        String name,
+        long sizeBytes,
+        int footerBytes) {
       return new IndexFile(
           index.id(),
           index.onEdges(),
           index.labelOrType(),
-          index.properties(),
+          index.type(),
+          mark,
+          properties,
           name,
           sizeBytes,
           footerBytes,
@@ -187,6 +207,8 @@ public record SegmentRef(
           indexId,
           onEdges,
           labelOrType,
+          type,
+          mark,
           properties,
           "",
           sizeBytes,
@@ -196,15 +218,26 @@ public record SegmentRef(
 
     IndexFile named(String other) {
       return new IndexFile(
-          indexId, onEdges, labelOrType, properties, other, sizeBytes, footerBytes, inline);
+          indexId,
+          onEdges,
+          labelOrType,
+          type,
+          mark,
+          properties,
+          other,
+          sizeBytes,
+          footerBytes,
+          inline);
     }
 
-    static IndexFile read(ByteReader in) {
+    static IndexFile read(ByteReader in, int format) {
       IndexFile file =
           new IndexFile(
               in.readVarInt(),
               in.readBoolean(),
               in.readVarInt(),
+              format < 6 ? IndexType.RANGE : IndexType.read(in),
+              format < 6 ? Catalog.UNKNOWN : in.readVarInt() - 1,
               in.readList(ByteReader::readVarInt),
               in.readString(),
               in.readVarLong(),
@@ -217,6 +250,8 @@ public record SegmentRef(
       out.writeVarInt(indexId);
       out.writeBoolean(onEdges);
       out.writeVarInt(labelOrType);
+      type.write(out);
+      out.writeVarInt(mark + 1);
       out.writeList(properties, (token, to) -> to.writeVarInt(token));
       out.writeString(name);
       out.writeVarLong(sizeBytes);
@@ -260,7 +295,7 @@ public record SegmentRef(
         in.readEnum(AGES),
         in.readInt(),
         format == 1 ? Contents.UNKNOWN : Contents.read(in, format),
-        in.readList(IndexFile::read),
+        in.readList(from -> IndexFile.read(from, format)),
         format < 3 ? null : in.readOptional(Subjects::read),
         format < 5 ? Span.WHOLE : Span.read(in));
   }
@@ -399,7 +434,10 @@ public record SegmentRef(
 
   /** Whether an index would have no entry for it, and so has no file. */
   public boolean hasNothingFor(Index index) {
-    return lacks(index.onEdges(), index.labelOrType(), index.properties().getFirst());
+    // Terms may come from any of its properties, or from keys, which no survey lists.
+    return index.type().hasTerms()
+        ? lacks(index.onEdges(), index.labelOrType())
+        : lacks(index.onEdges(), index.labelOrType(), index.properties().getFirst());
   }
 
   /** About what its index files take in a replica's manifest and log, and in their handles. */

@@ -14,6 +14,7 @@ import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.Visibility;
 import keystone.store.segment.SegmentFooter;
+import keystone.store.terms.UnflushedTerms;
 import keystone.store.tier.StoredObject;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class PartitionView {
   // Filled in by readers. A race only makes one of them do it again.
   private volatile IndexFilters[] indexFilters = NO_FILTERS;
   private volatile UnflushedValues[] unflushed = NO_SEARCHES;
+  private volatile List<UnflushedTerms> unflushedTerms = List.of();
 
   /**
    * Creates a view.
@@ -173,9 +175,26 @@ public final class PartitionView {
     return null;
   }
 
+  /** The means to search the memory table by terms. The latest few are kept. */
+  public UnflushedTerms unflushed(UnflushedTerms.Subject subject) {
+    List<UnflushedTerms> known = unflushedTerms;
+    for (UnflushedTerms terms : known) {
+      if (terms.subject().equals(subject)) {
+        return terms;
+      }
+    }
+    UnflushedTerms added = new UnflushedTerms(memory, subject);
+    unflushedTerms =
+        Stream.concat(Stream.of(added), known.stream()).limit(MOST_UNFLUSHED_SEARCHES).toList();
+    return added;
+  }
+
   /** What its references to index files, and readers' searches of its table, take. Any thread. */
   long bookkeepingBytes() {
     long bytes = indexMemoryBytes;
+    for (UnflushedTerms terms : unflushedTerms) {
+      bytes += terms.memoryBytes();
+    }
     for (UnflushedValues values : unflushed) {
       bytes += values.memoryBytes();
     }

@@ -1,5 +1,7 @@
 package keystone.store.read;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import keystone.model.VertexHash;
 import keystone.model.column.ValueColumn;
@@ -10,6 +12,7 @@ import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.search.Search;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.filter.Condition;
@@ -40,6 +43,10 @@ final class EdgeFilter {
   private @Nullable Condition cutoff;
   private @Nullable Condition secondsCutoff;
   private long @Nullable [] storedIds;
+
+  /** Under a search, which no condition tests, those ids are of all the edges that are wanted. */
+  private boolean keepsOnlyStoredIds;
+
   private int target;
 
   // That of the type whose list is in hand.
@@ -188,6 +195,7 @@ final class EdgeFilter {
 
   void hintStoredIds(long @Nullable [] ids) {
     storedIds = ids;
+    keepsOnlyStoredIds = ids != null && Search.among(spec.filters()) != null;
   }
 
   /** Whether nothing in a group of a long list can pass. */
@@ -212,11 +220,24 @@ final class EdgeFilter {
 
   /** Selects the rows of a chunk that pass, and returns how many they are. */
   int select(Chunk chunk, int[] selection) {
-    int count = conditions.select(chunk, selection);
+    int count =
+        keepsOnlyStoredIds
+            ? conditions.narrow(chunk, selection, selectStoredIds(chunk, selection))
+            : conditions.select(chunk, selection);
     if (expiry != null && count > 0) {
       count = expiry.narrow(chunk, selection, count);
     }
     return farEnds == null ? count : keepFarEnds(farEnds, chunk, selection, count);
+  }
+
+  private int selectStoredIds(Chunk chunk, int[] selection) {
+    int count = 0;
+    for (int row = 0; row < chunk.rows(); row++) {
+      if (Arrays.binarySearch(requireNonNull(storedIds), chunk.bits(Chunk.ID_COLUMN, row)) >= 0) {
+        selection[count++] = row;
+      }
+    }
+    return count;
   }
 
   private static int keepFarEnds(VertexSet wanted, Chunk chunk, int[] selection, int count) {

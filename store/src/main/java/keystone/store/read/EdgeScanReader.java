@@ -32,6 +32,7 @@ import keystone.store.scan.BestSoFar;
 import keystone.store.scan.IndexCutoff;
 import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
+import keystone.store.scan.TermSearch;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
@@ -51,6 +52,7 @@ final class EdgeScanReader implements TargetReader {
   private final RowFilter filter;
   private final @Nullable ExpiryFilter expiry;
   private final BestSoFar best;
+  private final @Nullable TermSearch search;
   private final SourcePlanner planner;
   private final VertexColumn start = new VertexColumn(1);
   private final ExpandReader expander;
@@ -76,7 +78,16 @@ final class EdgeScanReader implements TargetReader {
     filter = new RowFilter(spec.filters());
     expiry = ExpiryFilter.of(spec.expiries(), spec.type());
     best = new BestSoFar(spec.limit(), spec.projection(), context.rows);
-    planner = new SourcePlanner(context.fetches, true, spec.type(), spec.filters(), this::hasRows);
+    search =
+        TermSearch.among(
+            spec.filters(),
+            context.fetches,
+            true,
+            spec.type(),
+            rows -> context.examinedRows += rows);
+    planner =
+        new SourcePlanner(
+            context.fetches, true, spec.type(), spec.filters(), search, this::hasRows);
     ReadSpec.Expand expand = outgoing(spec.filters(), spec.limit(), spec.projection());
     expander = new ExpandReader(context, expand, ReadInput.of(start));
   }
@@ -197,7 +208,7 @@ final class EdgeScanReader implements TargetReader {
   private void propose(Source source, @Nullable IndexCutoff cutoff) {
     switch (source) {
       case Source.Blocks blocks -> blocks.forEachRecord(range, this::propose);
-      case Source.Entries index ->
+      case Source.Indexed index ->
           index.forEachEntry(
               range,
               (entries, row) -> {
@@ -225,8 +236,12 @@ final class EdgeScanReader implements TargetReader {
   private void proposeIfAnyPasses(Chunk rows, VertexId id) {
     context.examinedRows += rows.rows();
     int count = filter.select(rows, context.selection);
-    if ((expiry == null ? count : expiry.narrow(rows, context.selection, count)) > 0) {
-      matchesOf(id);
+    count = expiry == null ? count : expiry.narrow(rows, context.selection, count);
+    if (count > 0) {
+      Matches matches = matchesOf(id);
+      for (int i = 0; search != null && i < count; i++) {
+        matches.ids.add(rows.bits(Chunk.ID_COLUMN, context.selection[i]));
+      }
     }
   }
 
@@ -243,7 +258,9 @@ final class EdgeScanReader implements TargetReader {
             }
           }
         };
-    if (sought == null) {
+    if (search != null) {
+      search.forEachChange(view, 0, context.shapes, collector);
+    } else if (sought == null) {
       view.memory().forEach(collector);
     } else if (view.memory().end() > MemoryTable.FIRST_OFFSET) {
       view.unflushed(true, tag, sought.property())

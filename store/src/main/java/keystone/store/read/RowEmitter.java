@@ -6,9 +6,11 @@ import keystone.model.VertexId;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.EncodedList;
+import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Projection;
 import keystone.model.read.Rows;
+import keystone.model.search.Search;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.filter.RowFilter;
@@ -49,6 +51,12 @@ final class RowEmitter {
     }
     for (Filter filter : filters) {
       mask |= Entry.maskOf(filter.property());
+      if (filter.comparison() == Comparison.MAY_MATCH
+          && filter.operand() instanceof Search search) {
+        for (int token : search.properties()) {
+          mask |= Entry.maskOf(token);
+        }
+      }
     }
     return mask;
   }

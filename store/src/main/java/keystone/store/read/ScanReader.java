@@ -29,6 +29,7 @@ import keystone.store.scan.BestSoFar;
 import keystone.store.scan.IndexCutoff;
 import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
+import keystone.store.scan.TermSearch;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
@@ -55,6 +56,7 @@ final class ScanReader implements TargetReader {
   private final RowFilter filter;
   private final @Nullable Condition withinCutoff;
   private final BestSoFar best;
+  private final @Nullable TermSearch search;
   private final SourcePlanner planner;
   private final RowResolver resolver;
   private final RowEmitter emitter;
@@ -84,7 +86,11 @@ final class ScanReader implements TargetReader {
     filter = new RowFilter(spec.filters());
     withinCutoff = limit.orderBy() >= 0 ? filter.add(limit.orderBy()) : null;
     best = new BestSoFar(limit, spec.projection(), context.rows);
-    planner = new SourcePlanner(context.fetches, false, label, spec.filters(), this::hasRows);
+    search =
+        TermSearch.among(
+            spec.filters(), context.fetches, false, label, rows -> context.examinedRows += rows);
+    planner =
+        new SourcePlanner(context.fetches, false, label, spec.filters(), search, this::hasRows);
     int tokenMask = decidingTokens | RowEmitter.tokenMask(List.of(), spec.projection());
     resolver = new RowResolver(context.visibility, context.fetches, context.ownChanges, tokenMask);
     emitter = new RowEmitter(context, spec.projection());
@@ -136,7 +142,7 @@ final class ScanReader implements TargetReader {
     chosen = null;
     if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
       Sought sought = label == ReadSpec.ANY_LABEL ? null : planner.sought(cutoff);
-      collectChanged(partition, view, sought, mayMakeAMatch);
+      collectChanged(partition, view, sought, search, mayMakeAMatch);
       for (Source source : plan.sources()) {
         propose(source, cutoff, chosen());
       }
@@ -163,7 +169,7 @@ final class ScanReader implements TargetReader {
   }
 
   private void readLayers(Partition partition, PartitionView view, List<Source> sources) {
-    collectChanged(partition, view, null, _ -> true);
+    collectChanged(partition, view, null, null, _ -> true);
     VertexSet spokenFor = chosen();
     unsorted = limit.stable() ? new VertexColumn(0) : null;
     resolveAll(view, spokenFor.vertices());
@@ -230,7 +236,7 @@ final class ScanReader implements TargetReader {
                   candidates.add(vertex.label(), vertex.key(), vertex.text());
                 }
               });
-      case Source.Entries index -> {
+      case Source.Indexed index -> {
         index.forEachEntry(
             range,
             (entries, row) -> {
@@ -312,7 +318,11 @@ final class ScanReader implements TargetReader {
 
   /** Collects the range's vertices that have such a change in memory, even a pending one. */
   private void collectChanged(
-      Partition partition, PartitionView view, @Nullable Sought sought, Predicate<Entry> matters) {
+      Partition partition,
+      PartitionView view,
+      @Nullable Sought sought,
+      @Nullable TermSearch terms,
+      Predicate<Entry> matters) {
     Consumer<Entry> collector =
         entry -> {
           context.examinedRows++;
@@ -323,7 +333,9 @@ final class ScanReader implements TargetReader {
             }
           }
         };
-    if (sought == null) {
+    if (terms != null) {
+      terms.forEachChange(view, decidingTokens, context.shapes, collector);
+    } else if (sought == null) {
       view.memory().forEachRow(collector);
     } else if (view.memory().mayChangeRows(label, decidingTokens)) {
       view.unflushed(false, label, sought.property())

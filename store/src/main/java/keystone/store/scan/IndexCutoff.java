@@ -92,9 +92,10 @@ public final class IndexCutoff {
   }
 
   /** Whether an entry of a source comes after the cutoff. */
-  public boolean excludes(Source.Entries source, Chunk entries, int row) {
+  public boolean excludes(Source.Indexed source, Chunk entries, int row) {
     return worst != null
-        && source.probe().firstProperty() == property()
+        && source instanceof Source.Entries sorted
+        && sorted.probe().firstProperty() == property()
         && entries.shape().find(property()) >= 0
         && excludes(valueOf(entries, row));
   }

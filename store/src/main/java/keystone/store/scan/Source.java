@@ -14,6 +14,7 @@ import keystone.store.segment.BlockIndex;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
+import keystone.store.terms.Hits;
 
 /** How a scan gets at the rows of one segment. */
 public sealed interface Source {
@@ -25,6 +26,25 @@ public sealed interface Source {
    * rows.
    */
   long endOfRange(int rows);
+
+  /** One whose rows are named by the entries of an index. */
+  sealed interface Indexed extends Source {
+    /** Visits at least the entries in a range that may pass the scan's filters. */
+    void forEachEntry(HashRange range, ObjIntConsumer<Chunk> visitor);
+  }
+
+  /** By what a search has found in a file of terms. */
+  record Found(HashRange live, Hits hits) implements Indexed {
+    @Override
+    public long endOfRange(int rows) {
+      return hits.endOfRange(rows);
+    }
+
+    @Override
+    public void forEachEntry(HashRange range, ObjIntConsumer<Chunk> visitor) {
+      hits.forEachEntry(range, visitor);
+    }
+  }
 
   /** By reading its blocks. */
   record Blocks(HashRange live, SegmentFooter footer, Pages pages) implements Source {
@@ -89,7 +109,7 @@ public sealed interface Source {
       List<IndexRun> runs,
       List<BitSet> chosen,
       Pages pages)
-      implements Source {
+      implements Indexed {
     private static final int ENTRIES_PER_PAGE = 256;
 
     int chosenPages() {
@@ -125,6 +145,7 @@ public sealed interface Source {
      * Visits the entries that pass the filters on the indexed properties, unless it has none in a
      * range. Some may be outside it.
      */
+    @Override
     public void forEachEntry(HashRange range, ObjIntConsumer<Chunk> visitor) {
       if (live.and(range) == null) {
         return;

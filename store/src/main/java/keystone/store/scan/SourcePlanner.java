@@ -46,6 +46,7 @@ public final class SourcePlanner {
   private final boolean onEdges;
   private final int labelOrType;
   private final List<Filter> filters;
+  private final @Nullable TermSearch search;
   private final Predicate<SegmentFooter> hasRows;
   private final Int2ObjectMap<IndexProbe> probes = new Int2ObjectOpenHashMap<>(2);
 
@@ -87,7 +88,9 @@ public final class SourcePlanner {
       boolean onEdges,
       int labelOrType,
       List<Filter> filters,
+      @Nullable TermSearch search,
       Predicate<SegmentFooter> hasRows) {
+    this.search = search;
     this.fetches = fetches;
     this.onEdges = onEdges;
     this.labelOrType = labelOrType;
@@ -208,9 +211,29 @@ public final class SourcePlanner {
       return true;
     }
     IndexFile file = bestFile(layer, cutoff);
-    if (file == null) {
-      return false;
+    if (search != null
+        && (file == null || !isNarrowerThanSearch(probeOf(file)))
+        && search.addSource(layer, live, sources)) {
+      return true;
     }
+    return (file != null && addSorted(layer, live, file, cutoff, sources))
+        || (search != null && search.addSource(layer, live, sources));
+  }
+
+  /** A test of a boolean, such as a mark, usually leaves more rows than a search does. */
+  private boolean isNarrowerThanSearch(IndexProbe probe) {
+    return probe.isEquality()
+        && filters.stream()
+            .noneMatch(test ->
+                test.property() == probe.firstProperty() && test.operand() instanceof Boolean);
+  }
+
+  private boolean addSorted(
+      Layer layer,
+      HashRange live,
+      IndexFile file,
+      @Nullable IndexCutoff cutoff,
+      List<Source> sources) {
     IndexObject object = layer.indexObject(file);
     IndexObject.Contents footer =
         object == null ? null : (IndexObject.Contents) fetches.footerOf(object);
@@ -280,7 +303,9 @@ public final class SourcePlanner {
     IndexFile best = null;
     int bestStrength = 0;
     for (IndexFile file : layer.ref().indexFiles()) {
-      if (file.onEdges() == onEdges && file.labelOrType() == labelOrType) {
+      if (file.onEdges() == onEdges
+          && file.labelOrType() == labelOrType
+          && !file.type().hasTerms()) {
         IndexProbe probe = probeOf(file);
         boolean orders = cutoff != null && probe.firstProperty() == cutoff.property();
         int strength = probe.strength() + (orders ? 1 : 0);

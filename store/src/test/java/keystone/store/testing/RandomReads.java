@@ -20,7 +20,7 @@ import keystone.model.read.ReadSpec;
 /** Seeded reads that combine every push-down. */
 public record RandomReads(RandomData data) {
   private static final List<Comparison> EXACT =
-      List.copyOf(EnumSet.complementOf(EnumSet.of(Comparison.MAY_DIFFER)));
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Comparison.MAY_DIFFER, Comparison.MAY_MATCH)));
 
   /** A spec and its input. */
   public record Request(ReadSpec spec, ReadInput input) {}

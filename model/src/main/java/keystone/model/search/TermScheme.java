@@ -1,0 +1,20 @@
+package keystone.model.search;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a kind of index breaks values into terms, which are strings of bytes. Index files hold them,
+ * so a value's terms are part of the stored format. Thread-safe.
+ */
+public interface TermScheme {
+  /** Takes a term from the start of an array that is then reused. */
+  interface Sink {
+    void accept(byte[] term, int length);
+  }
+
+  /** Whether the index holds such a value, be it one without terms. */
+  boolean covers(@Nullable Object value);
+
+  /** Gives the terms of a value that it covers, in any order, and some perhaps repeatedly. */
+  void forEachTerm(Object value, Sink sink);
+}
