@@ -210,4 +210,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [The upgrade served a cluster that had lost its newest log files](upgrade-misses-lost-log-files.md)
 - [A merge went on without one of its inputs](merge-lost-a-claimed-input.md), which was never released
 - [A write gave up just as the lock that it had waited for was released](found-write-gives-up-as-its-wait-ends.md)
-- [A seed seldom replays differently](found-seed-replays-differently.md), which is open
+- [The JDK's compiler lost an object, so a seed replayed differently](found-seed-replays-differently.md)
