@@ -75,3 +75,19 @@ second is the only other id, and that one is not named like a start, as `followe
 
 Requiring a flag for every file would be the only rule with no list of names in it. It would break every documented command, to save the row
 of a vertex whose key is literally `id`. **Cost:** a text key under an unlisted name, as in `kunde,ort` above `K100,Ulm`, now needs `--nodes A.kunde=`.
+
+## One sign is not enough
+
+Each of the two signs above still lost a row by itself: `admin,Ann` above `100,Bo` is a word above numbers, and `name,noun` above `run,verb` has a name
+for keys. Now two signs must agree. One must be a usual name of a column, and one must be in the key's cell.
+
+| The key's cell | Also needed |
+|---|---|
+| No word of any language, as `id`, `uuid` and `user_id` | Nothing, unless the keys under it are codes of its shape, or names of columns too |
+| A word that keys are called, as `name`, `user` or the label | Another usual name, a word above numbers or codes in any column, or a small letter above capitals |
+| Any other word, above numbers or dates | Another usual name |
+
+Two words above numbers are not two signs: a row such as `system,unknown` above `100,40` has both for one reason.
+
+**Cost.** `kunde,ort` above `100,Ulm`, and `name,team` above `ann,red`, now need the flag. **What is left** is a row whose key is literally `id` or the like,
+or in which two cells happen to be usual names of columns. Refusing those would refuse every ordinary file.

@@ -1,10 +1,8 @@
 package keystone.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +23,18 @@ final class FirstLineTest extends ImportFixture {
         "Ana,unknown,never\nBo,40,2024-01-03\n",
         "Ana,none\nBo,bo@example.com\n",
         "admin,Ann\nu100,Bo\nu200,Cy\n",
+        "admin,Ann\n100,Bo\n200,Cy\n",
+        "admin\n100\n200\n",
+        "system,unknown\n100,40\n200,50\n",
+        "admin,no\n100,yes\n200,yes\n",
+        "never,closed\n2024-01-02,open\n",
+        "name,noun\nrun,verb\nred,adjective\n",
+        "key,noun\nopen,verb\n",
+        "node,runtime\npython,language\n",
+        "user,Ann\nadmin,Bo\n",
+        "Phone,Electronics\nChair,Furniture\n",
+        "title\nrun\nred\n",
+        "user_id,integer\nemail,text\n",
         "root,Ann\nbo@example.com,Bo\n",
         "ID,Idaho\nIA,Iowa\n",
         "Idaho,ID\nIowa,IA\n",
@@ -68,7 +78,13 @@ final class FirstLineTest extends ImportFixture {
       strings = {
         "id,2023,2024\nx,1,2\ny,3,4\n",
         "name,city\nann,London\nbo,Paris\n",
-        "kunde,ort\n100,Ulm\n200,Kiel\n",
+        "kunde,name\n100,Ute\n200,Kai\n",
+        "name\nAnn\nBo\n",
+        "name,height\nann,170\nbo,180\n",
+        "Name,Department\nAnn,Sales\nBo,Legal\n",
+        "email\nann@example.com\nbo@example.com\n",
+        "id,colour\nann,red\nbo,blue\n",
+        "username,team\nann,red\nbo,blue\n",
         "ID,Name\nIA,Iowa\nTX,Texas\n",
         "Order No,Customer\nA-1,Ann\nA-2,Bo\n",
         "iata,airport,country\nLHR,Heathrow,UK\nORY,Orly,FR\n",
@@ -110,15 +126,6 @@ final class FirstLineTest extends ImportFixture {
   void aFirstColumnIsNoKeyUnaskedBesideOneThatIsNamedSo(String header) throws IOException {
     assertRefusalOf(header + "\n500,C1\n900,C2\n")
         .contains("--nodes A." + header.split(",", -1)[1]);
-  }
-
-  @ParameterizedTest
-  @Tag("known-issue")
-  @ValueSource(strings = {"admin,Ann\n100,Bo\n200,Cy\n", "name,noun\nrun,verb\nred,adjective\n"})
-  void aFirstRowWhoseKeyCouldBeAHeadingIsNotLost(String csv) throws IOException {
-    int vertices = graphOf(csv).size();
-    assertThat(vertices).isIn(2, 3);
-    assumeTrue(vertices == 3, "Known issue: the first row is taken for the header");
   }
 
   @Test

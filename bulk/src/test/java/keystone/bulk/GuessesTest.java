@@ -100,10 +100,13 @@ class GuessesTest extends ImportFixture {
 
   @Test
   void aLineThatMayBeAHeaderOrARowStopsTheImport() throws IOException {
-    assertRefusalOf("word\nyes\nword\nno\n").contains("line 3", "cannot tell");
-    assertRefusalOf("user\nbob1\nuser\nann.lee\n").contains("line 3", "cannot tell");
-    for (String csv : List.of("sku1\nsku0\nsku1\n", "a@b\nc@d\na@b\n")) {
-      assertRefusalOf(csv).contains("looks like data");
+    for (String csv :
+        List.of(
+            "word\nyes\nword\nno\n",
+            "user\nbob1\nuser\nann.lee\n",
+            "sku1\nsku0\nsku1\n",
+            "a@b\nc@d\na@b\n")) {
+      assertRefusalOf(csv).contains("a.csv, header", "data");
       nodes("A." + csv.substring(0, csv.indexOf('\n')) + "=" + file("a.csv", csv));
       assertRefusal().contains("line 3", "cannot tell");
     }

@@ -38,6 +38,13 @@ final class ColumnNames {
                   .formatted(ID)
               + "|amount|amt|value|weight|sum|currency|type|kind|label|step");
 
+  private static final Pattern USUAL_PROPERTY =
+      Pattern.compile(
+          "(first|last|full|sur|nick|display)name|age|gender|address|state|zip|location|category"
+              + "|status|role|department|description|price|quantity|salary|balance|score|rating"
+              + "|population|lat(itude)?|lon(gitude)?|amount|value|weight|currency|type|kind"
+              + "|date|time|timestamp|year|(created|updated)(at|on)");
+
   private ColumnNames() {}
 
   /** Without letter case, accents, spaces or punctuation: {@code From_ID} is {@code fromid}. */
@@ -67,8 +74,21 @@ final class ColumnNames {
     return endsInId(name) || (!fold(name).isEmpty() && USUAL_KEY.matcher(fold(name)).matches());
   }
 
+  /** A name that many files have for a column. */
+  static boolean isUsual(String name) {
+    return (isUsualKey(name) && !mayBeATitle(name) && !fold(name).equals("no"))
+        || USUAL_PROPERTY.matcher(fold(name)).matches();
+  }
+
+  /** Whether a name for keys is also no word, as id and user_id are not, unlike name and user. */
+  static boolean isNoWord(String name, String label) {
+    String compound = "(%s|%s)(name|%s)+".formatted(THING, patternOf(label), ID);
+    return fold(name).matches("id|uuid|guid|iata|icao|iban|isbn|sku|md5|sha[0-9]+|" + compound)
+        || (endsInId(name) && !mayBeATitle(name) && !fold(name).matches(ID));
+  }
+
   /** Several words, of which only the last is usual for a key, as in "Morse Code". */
-  static boolean mayBeATitle(String name) {
+  private static boolean mayBeATitle(String name) {
     return name.contains(" ") && !USUAL_KEY.matcher(fold(name)).matches();
   }
 

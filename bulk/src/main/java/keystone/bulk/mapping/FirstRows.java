@@ -30,6 +30,8 @@ final class FirstRows {
 
   private static final Pattern CODE = Pattern.compile("\\S*[0-9]{3}\\S*");
 
+  private static final Predicate<String> SMALL_START = Pattern.compile("^\\p{Ll}").asPredicate();
+
   private static final CellParser AS_TEXT =
       new CellParser() {
         @Override
@@ -59,10 +61,17 @@ final class FirstRows {
     return fields.stream().filter(this::isHeadedByValue).findFirst().orElse(null);
   }
 
-  /**
-   * Whether the heading is a word above nothing but numbers or dates. Only a key shows a header so,
-   * since any other cell of a row may be a word such as "unknown".
-   */
+  /** Whether the heading passes a test that no value under it does. */
+  boolean leaveToHeading(Field field, Predicate<String> test) {
+    return test.test(field.heading()) && valuesOf(field).stream().noneMatch(test);
+  }
+
+  /** Whether the heading starts with a small letter and no value does, as name above Ann and Bo. */
+  boolean areCapitalisedUnlike(Field field) {
+    return SMALL_START.test(field.heading()) && allUnder(field, SMALL_START.negate());
+  }
+
+  /** Whether the heading is a word above nothing but numbers or dates. */
   boolean ruleOutAsKey(Field field) {
     return !isValue(field.heading())
         && allUnder(field, value -> isValue(value) && !value.contains("@"));

@@ -111,35 +111,42 @@ final class KeyColumn {
   }
 
   /**
-   * The first line is a header if the user or the format says so, or if its cell in the key's
-   * column is no key. The other cells alone never show it, as a row may have any word in them.
+   * The first line is a header if the user or the format says so, or if no row would be like it.
    */
   private void requireHeader(Field key, boolean ofSeveral) {
     boolean declared =
         header.file().isTyped()
             || header.fields().stream()
                 .anyMatch(field -> field.type() != null || columns.isMentioned(field));
-    if (!declared
-        && !isOnlyAName(key)
-        && !rows.ruleOutAsKey(key)
-        && !(ofSeveral && rows.areNone())) {
+    if (!declared && !isNoRow(key) && !(ofSeveral && rows.areNone())) {
       throw header.failure(
           "cannot tell whether its first line, %s, is a header or data. %s"
               .formatted(header.headings(), rows.advice(flagFor(key))));
     }
   }
 
-  /** Idaho's ID and the film Dr. No are named like keys too, so another cell must agree. */
-  private boolean isOnlyAName(Field key) {
+  /**
+   * Any one sign of a header occurs in rows too: "admin" above numbers, or "name" in a list of
+   * words. So it takes two, of which one is a column's name and one is in the key's cell.
+   */
+  private boolean isNoRow(Field key) {
+    boolean anotherName =
+        header.fields().stream()
+            .anyMatch(
+                field -> !field.equals(key) && rows.leaveToHeading(field, this::isColumnName));
     if (!isNamedLikeAKey(key)) {
-      return false;
+      return anotherName && rows.ruleOutAsKey(key);
     }
-    boolean mayBeAKey =
-        !ColumnNames.isNamedAfter(key.name(), label)
-            && (ColumnNames.mayBeATitle(key.name()) || rows.areCodesLike(key));
-    return !mayBeAKey
-        || header.fields().stream().anyMatch(field -> !field.equals(key) && isNamedLikeAKey(field))
-        || rows.contrastWithHeader();
+    boolean noWord =
+        ColumnNames.isNoWord(key.name(), label)
+            && !rows.areCodesLike(key)
+            && rows.leaveToHeading(key, this::isColumnName);
+    return noWord || anotherName || rows.contrastWithHeader() || rows.areCapitalisedUnlike(key);
+  }
+
+  private boolean isColumnName(String text) {
+    return text.length() > 1
+        && (ColumnNames.isNamedAfter(text, label) || ColumnNames.isUsual(text));
   }
 
   private String flagFor(Field key) {
