@@ -3,6 +3,7 @@ package keystone.model;
 import java.util.Comparator;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,13 @@ public record VertexId(int label, long key, @Nullable String text) implements Co
         int byHash = Long.compareUnsigned(a.hash(), b.hash());
         return byHash != 0 ? byHash : a.compareTo(b);
       };
+
+  /** As ORDER BY has their keys. */
+  public static final Comparator<VertexId> BY_KEY =
+      (a, b) ->
+          a.text == null && b.text == null
+              ? Long.compare(a.key, b.key)
+              : Values.order(a.keyValue(), b.keyValue());
 
   public static VertexId of(int label, long key) {
     return new VertexId(label, key, null);

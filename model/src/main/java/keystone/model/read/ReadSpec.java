@@ -20,6 +20,11 @@ public sealed interface ReadSpec {
   /** In place of a label, matches all vertices. */
   int ANY_LABEL = -2;
 
+  /** Whether a read of one label, or of any, is about the vertices of another. */
+  static boolean covers(int label, int candidate) {
+    return label == ANY_LABEL ? candidate < Catalog.FIRST_INTERNAL_LABEL : label == candidate;
+  }
+
   /** All of these must pass. */
   List<Filter> filters();
 

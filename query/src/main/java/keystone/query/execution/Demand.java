@@ -29,6 +29,11 @@ public final class Demand {
   public record FirstRows(ToLongFunction<Execution> count, int orderSlot, boolean descending) {
     public static final int ANY_ORDER = -1;
     public static final FirstRows ONE = new FirstRows(_ -> 1, ANY_ORDER, false);
+
+    /** In place of an order's slot: the keys of the vertices in another. */
+    public static int keysIn(int vertexSlot) {
+      return ANY_ORDER - 1 - vertexSlot;
+    }
   }
 
   /** The slots that an expression reads, and whether it holds a subquery. */

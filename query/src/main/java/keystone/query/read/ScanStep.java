@@ -87,7 +87,10 @@ public final class ScanStep extends StreamingStep {
         outputs.length == 0 && demand.duplicates() == Demand.Duplicates.IGNORED
             ? Demand.FirstRows.ONE
             : demand.firstRows();
-    firstRows = join == null && first != null && properties.canLimit(first) ? first : null;
+    firstRows =
+        join == null && first != null && (properties.canLimit(first) || isByKeys(first))
+            ? first
+            : null;
     stopsEarly = demand.stopsEarly();
     stable = demand.isStable() && outputs.length > 0;
     countOnly = outputs.length == 0 && demand.duplicates() == Demand.Duplicates.COUNTED;
@@ -133,6 +136,9 @@ public final class ScanStep extends StreamingStep {
         firstRows == null
             ? Limit.NONE
             : properties.limit(firstRows, firstRows.count().applyAsLong(execution), execution);
+    if (limit.isBounded() && isByKeys(firstRows)) {
+      limit = new Limit(limit.rows(), Filter.KEY, limit.descending());
+    }
     try (Read read =
         execution.open(
             scanned.spec(execution, filters, limit.withStable(stable), tokens, countOnly),
@@ -151,6 +157,12 @@ public final class ScanStep extends StreamingStep {
       }
       return true;
     }
+  }
+
+  private boolean isByKeys(Demand.@Nullable FirstRows first) {
+    return first != null
+        && scanned instanceof ScannedVertices vertices
+        && first.orderSlot() == Demand.FirstRows.keysIn(vertices.target().slot());
   }
 
   /** The sweep's rows as a batch that holds only this step's slots. */

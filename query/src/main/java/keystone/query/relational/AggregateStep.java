@@ -55,6 +55,9 @@ public final class AggregateStep implements Step {
       refusesFloats = demand.isPaged();
     }
     keys.forEach(key -> key.require(demand));
+    if (keys.isEmpty() && aggregations.size() == 1) {
+      aggregations.getFirst().limit(demand);
+    }
     aggregations.forEach(call -> call.require(demand));
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.cypher.aggregate.AggregateFunction;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
+import keystone.query.expression.KeyOf;
 
 /**
  * One call of an aggregating function, and the slot for its result.
@@ -26,6 +27,15 @@ public record Aggregation(
       } else {
         argument.require(demand);
       }
+    }
+  }
+
+  /** For the only call over all rows. The least or the greatest key is that of the first vertex. */
+  void limit(Demand demand) {
+    boolean greatest = function == AggregateFunction.MAX;
+    if ((greatest || function == AggregateFunction.MIN)
+        && arguments.getFirst() instanceof KeyOf(int vertices)) {
+      demand.keepOnly(new Demand.FirstRows(_ -> 1, Demand.FirstRows.keysIn(vertices), greatest));
     }
   }
 

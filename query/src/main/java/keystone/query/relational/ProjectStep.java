@@ -10,6 +10,7 @@ import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
+import keystone.query.expression.KeyOf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,14 @@ public final class ProjectStep extends StreamingStep {
       if (!demand.define(item.slot())) {
         items.remove(i);
         continue;
+      }
+      Demand.FirstRows first = demand.firstRows();
+      if (first != null
+          && first.orderSlot() == item.slot()
+          && item.value() instanceof KeyOf(int vertices)) {
+        demand.keepOnly(
+            new Demand.FirstRows(
+                first.count(), Demand.FirstRows.keysIn(vertices), first.descending()));
       }
       Demand.Needs needs = demand.include(item.value(), onlyLeast);
       if (!needs.subquery()) {

@@ -7,10 +7,12 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
+import keystone.model.VertexId;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Bits;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shapes;
+import keystone.store.segment.KeyRange;
 import keystone.store.segment.VertexKey;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +146,10 @@ public final class Entry {
         : null;
   }
 
+  public VertexId vertex() {
+    return new VertexId(label(), key(), text());
+  }
+
   /** Chains are shared by keys whose hashes collide, so each entry has to be asked. */
   public boolean isOf(VertexKey vertex) {
     byte[] utf8 = vertex.utf8();
@@ -152,6 +158,12 @@ public final class Entry {
     }
     int start = at + HEADER_BYTES + Integer.BYTES;
     return utf8 == null || Arrays.equals(arena, start, start + textBytes(), utf8, 0, utf8.length);
+  }
+
+  /** As {@link KeyRange#place}, for its vertex's key. */
+  public int placeIn(KeyRange range) {
+    int start = at + HEADER_BYTES + Integer.BYTES;
+    return hasText() ? range.place(arena, start, start + textBytes()) : range.place(key());
   }
 
   public TransactionId transaction() {
@@ -182,6 +194,10 @@ public final class Entry {
 
   public boolean isPending() {
     return state() == PENDING;
+  }
+
+  public boolean isAborted() {
+    return state() == ABORTED;
   }
 
   /** The version is valid once this has returned {@link #COMMITTED}. */

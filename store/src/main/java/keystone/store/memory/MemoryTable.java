@@ -65,7 +65,7 @@ public final class MemoryTable {
   private volatile long walkedEntries;
   private int chains;
   private int tombstoneCount;
-  private boolean hasVertexDeletes;
+  private volatile boolean hasVertexDeletes;
   private int entryCount;
   private boolean hasLongChain;
 
@@ -140,8 +140,19 @@ public final class MemoryTable {
 
   /** As {@link #forEach}, for only the entries that change a row, which are usually few. */
   public void forEachRow(Consumer<Entry> visitor) {
+    forEachRowFrom(0, visitor);
+  }
+
+  /** The same, past the first so many. Returns how many there are. */
+  int forEachRowFrom(int first, Consumer<Entry> visitor) {
     int count = rowCount;
-    forEachAt(rowOffsets, 0, count, visitor);
+    forEachAt(rowOffsets, first, count, visitor);
+    return count;
+  }
+
+  /** A view that can move to any entry that there is by now. */
+  public Entry newView() {
+    return new Entry().in(arena, Entry.NONE);
   }
 
   /** As {@link #forEach}, for the entries at a range of these offsets. */
@@ -213,7 +224,7 @@ public final class MemoryTable {
     return tombstoneCount;
   }
 
-  boolean hasVertexDeletes() {
+  public boolean hasVertexDeletes() {
     return hasVertexDeletes;
   }
 
@@ -238,7 +249,9 @@ public final class MemoryTable {
       rowOffsets = offsets;
       rowCount = count + 1;
     }
-    hasVertexDeletes |= entry.kind() == Entry.DELETE;
+    if (entry.kind() == Entry.DELETE) {
+      hasVertexDeletes = true;
+    }
     tombstoneCount +=
         entry.kind() == Entry.DELETE || (entry.isEdge() && entry.kind() != Entry.ADD_EDGE) ? 1 : 0;
     if ((chains + 1) * 2 > slots.length) {

@@ -2,6 +2,7 @@ package keystone.store.partition;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import keystone.model.TransactionId;
 import keystone.store.index.IndexObject;
 import keystone.store.manifest.SegmentRef;
@@ -48,6 +49,10 @@ public record Layer(
     List<StoredObject> objects = new ArrayList<>(List.of(segment));
     indexObjects.stream().filter(each -> !each.name().isEmpty()).forEach(objects::add);
     return objects;
+  }
+
+  boolean readsAs(Layer other) {
+    return segment.equals(other.segment) && Objects.equals(ref.live(), other.ref.live());
   }
 
   Layer committedAt(long version) {

@@ -56,7 +56,7 @@ public final class Partition implements AutoCloseable {
     this.tools = tools;
     heat = tools.tiers.heats().of(id);
     pinned = new PinnedViews(tools.tiers, id);
-    view = new PartitionView(new MemoryTable(), 0, List.of(), List.of());
+    view = new PartitionView(new MemoryTable(), 0, List.of(), List.of(), null);
     heat.addEvictionListener(forgetFilters);
     tools.tiers.addTenant(bookkeeping);
   }
@@ -327,7 +327,7 @@ public final class Partition implements AutoCloseable {
 
   private void publish(MemoryTable memory, List<Layer> layers, List<Layer> imports) {
     PartitionView old = view;
-    view = new PartitionView(memory, manifest.version(), layers, imports);
+    view = new PartitionView(memory, manifest.version(), layers, imports, old);
     deadRows = DeadRows.of(layers);
     if (!closed) {
       view.forEachObject(tools.tiers::retain);

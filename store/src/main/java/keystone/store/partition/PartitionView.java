@@ -1,10 +1,13 @@
 package keystone.store.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.store.index.IndexFilters;
@@ -12,6 +15,7 @@ import keystone.store.index.IndexObject;
 import keystone.store.index.UnflushedValues;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.MemoryTable;
+import keystone.store.memory.UnflushedKeys;
 import keystone.store.memory.Visibility;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.terms.UnflushedTerms;
@@ -43,6 +47,10 @@ public final class PartitionView {
   private volatile IndexFilters[] indexFilters = NO_FILTERS;
   private volatile UnflushedValues[] unflushed = NO_SEARCHES;
   private volatile List<UnflushedTerms> unflushedTerms = List.of();
+  // These are taken over from the view before, as far as they are still true.
+  private final AtomicReference<UnflushedKeys> unflushedKeys;
+  private Tallies memoryTallies;
+  private final Tallies[] layerTallies;
 
   /**
    * Creates a view.
@@ -50,7 +58,12 @@ public final class PartitionView {
    * @param layers oldest first
    * @param imports the segments attached above the snapshot, pending or committed
    */
-  PartitionView(MemoryTable memory, long snapshotVersion, List<Layer> layers, List<Layer> imports) {
+  PartitionView(
+      MemoryTable memory,
+      long snapshotVersion,
+      List<Layer> layers,
+      List<Layer> imports,
+      @Nullable PartitionView before) {
     this.memory = memory;
     this.snapshotVersion = snapshotVersion;
     this.layers = layers;
@@ -64,6 +77,22 @@ public final class PartitionView {
     indexMemoryBytes = layers.stream().mapToLong(layer -> layer.ref().indexMemoryBytes()).sum();
     stacks = new Stacks(layers);
     onlyStack = stacks.only();
+    PartitionView sameTable = before != null && before.memory.equals(memory) ? before : null;
+    unflushedKeys =
+        sameTable == null ? new AtomicReference<>(UnflushedKeys.NONE) : sameTable.unflushedKeys;
+    memoryTallies = sameTable == null ? new Tallies() : sameTable.memoryTallies;
+    layerTallies = new Tallies[layers.size()];
+    int same = 0;
+    for (;
+        before != null
+            && same < Math.min(layers.size(), before.layers.size())
+            && layers.get(same).readsAs(before.layers.get(same));
+        same++) {
+      layerTallies[same] = before.layerTallies[same];
+    }
+    for (int position = same; position < layers.size(); position++) {
+      layerTallies[position] = new Tallies();
+    }
   }
 
   /** This view, with the imports that a read sees among its segments. */
@@ -74,6 +103,7 @@ public final class PartitionView {
       return this;
     }
     List<Layer> seen = new ArrayList<>();
+    boolean mayLackOne = false;
     for (Layer layer : imports) {
       long version =
           layer.pendingIn() == null
@@ -81,11 +111,16 @@ public final class PartitionView {
               : visibility.ofPending(layer.pendingIn());
       if (version != Visibility.HIDDEN) {
         seen.add(layer.committedAt(version));
+      } else {
+        mayLackOne |= layer.pendingIn() != null;
       }
     }
     seen.sort(Comparator.comparingLong(layer -> layer.ref().version()));
     seen.addAll(0, layers);
-    return new PartitionView(memory, snapshotVersion, seen, List.of());
+    PartitionView view = new PartitionView(memory, snapshotVersion, seen, List.of(), this);
+    // If that one has committed, the read is made again, and nothing that it counted may be kept.
+    view.memoryTallies = mayLackOne ? new Tallies() : memoryTallies;
+    return view;
   }
 
   /** Not 0, and that of no other view in this process. */
@@ -189,9 +224,34 @@ public final class PartitionView {
     return added;
   }
 
+  /** The vertices that the memory table puts, by their keys. */
+  public UnflushedKeys unflushedKeys() {
+    UnflushedKeys known = requireNonNull(unflushedKeys.get());
+    UnflushedKeys current = known.updated(memory);
+    if (!current.equals(known)) {
+      unflushedKeys.set(current);
+    }
+    return current;
+  }
+
+  public Tallies memoryTallies() {
+    return memoryTallies;
+  }
+
+  /** Those of the layer at this position. */
+  public Tallies tallies(int position) {
+    return layerTallies[position];
+  }
+
   /** What its references to index files, and readers' searches of its table, take. Any thread. */
   long bookkeepingBytes() {
-    long bytes = indexMemoryBytes;
+    long bytes =
+        indexMemoryBytes
+            + requireNonNull(unflushedKeys.get()).memoryBytes()
+            + memoryTallies.memoryBytes();
+    for (Tallies tallies : layerTallies) {
+      bytes += tallies.memoryBytes();
+    }
     for (UnflushedTerms terms : unflushedTerms) {
       bytes += terms.memoryBytes();
     }

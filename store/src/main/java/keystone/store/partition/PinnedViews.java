@@ -65,7 +65,7 @@ final class PinnedViews {
     List<Layer> layers =
         snapshot.segments().stream().map(ref -> Layer.of(tiers, partition, ref, null)).toList();
     PartitionView view =
-        new PartitionView(new MemoryTable(), snapshot.version(), layers, List.of());
+        new PartitionView(new MemoryTable(), snapshot.version(), layers, List.of(), null);
     forEachObject(view, tiers::retainPinned);
     return view;
   }

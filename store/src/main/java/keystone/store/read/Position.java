@@ -28,7 +28,16 @@ record Position(
   private static final int BEFORE_LISTS = 0;
 
   static Position atHash(long hash, long emitted) {
-    return new Position(hash, null, BEFORE_LISTS, 0, 0, emitted, Cutoff.LEAST);
+    return atHash(hash, emitted, false);
+  }
+
+  static Position atHash(long hash, long emitted, boolean byKeys) {
+    return new Position(hash, null, BEFORE_LISTS, 0, byKeys ? 1 : 0, emitted, Cutoff.LEAST);
+  }
+
+  /** Whether a scan of vertices has found them by a {@link KeySeek} so far. Only a hint. */
+  boolean isByKeys() {
+    return span != 0;
   }
 
   static Position beforeLists(VertexId vertex, long emitted) {

@@ -74,7 +74,7 @@ final class ReadAttempt {
         isStableScan
             ? Math.clamp(request.spec().limit().enoughRows(), 1, context.rowBudget)
             : context.rowBudget;
-    reader =
+    TargetReader byRows =
         switch (request.spec()) {
           case ReadSpec.Fetch fetch
               when CachedFetchReader.suits(fetch, request.input().vertices()) ->
@@ -84,6 +84,8 @@ final class ReadAttempt {
           case ReadSpec.Scan scan -> new ScanReader(context, scan);
           case ReadSpec.EdgeScan scan -> new EdgeScanReader(context, scan);
         };
+    Counted counted = isScan ? Counted.by(request.spec()) : null;
+    reader = counted == null ? byRows : new CountReader(context, counted, byRows);
   }
 
   /**
@@ -217,6 +219,7 @@ final class ReadAttempt {
   private boolean isFull() {
     int size = projection.countOnly() ? rows.groupCount() : rows.size();
     return size >= enoughRows
+        || rows.size() >= CountReader.MOST_ROWS
         || context.examinedRows >= context.limits.examinedRows()
         || context.isOutOfBytes()
         || (task.isTimeUp != null && hasHadItsTurn(task.isTimeUp));

@@ -50,7 +50,7 @@ final class RowEmitter {
       mask |= Entry.maskOf(token);
     }
     for (Filter filter : filters) {
-      mask |= Entry.maskOf(filter.property());
+      mask |= filter.property() == Filter.KEY ? 0 : Entry.maskOf(filter.property());
       if (filter.comparison() == Comparison.MAY_MATCH
           && filter.operand() instanceof Search search) {
         for (int token : search.properties()) {

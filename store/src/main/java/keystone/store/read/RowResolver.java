@@ -3,11 +3,14 @@ package keystone.store.read;
 import keystone.model.PropertyMap;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
+import keystone.store.manifest.HashRange;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.RowChanges;
 import keystone.store.memory.Visibility;
+import keystone.store.partition.Layer;
 import keystone.store.partition.PartitionView;
 import keystone.store.partition.Stack;
+import keystone.store.segment.KeyList;
 import keystone.store.segment.KeyPages;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
@@ -113,6 +116,20 @@ public final class RowResolver {
     return false;
   }
 
+  /** Whether the vertex exists in the first so many of a view's layers. */
+  boolean existsBelow(PartitionView view, int layerCount, VertexKey vertex) {
+    for (int position = layerCount - 1; position >= 0; position--) {
+      Layer layer = view.layers().get(position);
+      HashRange live = layer.ref().live();
+      int tag =
+          live != null && live.contains(vertex.hash()) ? rowIn(layer.segment(), vertex) : NO_ROW;
+      if (tag != NO_ROW) {
+        return tag == ListTag.ROW;
+      }
+    }
+    return false;
+  }
+
   /** Moves the chunk to a segment's row or tombstone, and returns its tag, or {@link #NO_ROW}. */
   private int rowIn(Segment segment, VertexKey vertex) {
     if (segment.resident() == null) {
@@ -120,10 +137,11 @@ public final class RowResolver {
       if (footer == null || !footer.labels().contains(vertex.label())) {
         return NO_ROW;
       }
-      if (tokenMask == 0 && footer.keys().cover(vertex)) {
+      KeyList keys = tokenMask == 0 ? footer.keys().listOf(vertex) : null;
+      if (keys != null) {
         KeyPages.Answer answer =
             footer.mayContain(vertex.hash())
-                ? segment.findKey(footer.keys(), vertex, fetches)
+                ? keys.find(vertex, segment.keyPages(footer, fetches))
                 : KeyPages.Answer.NO_ROW;
         if (answer == KeyPages.Answer.HAS_ROW) {
           chunk.wrap(NO_COLUMNS, 1, NO_BYTES, 0);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
@@ -31,7 +32,6 @@ import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
 import keystone.store.scan.TermSearch;
 import keystone.store.segment.ListTag;
-import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Without an index it goes through the layers from the newest, and passes over each vertex that
  * a newer layer has spoken for. With one, the layers only propose candidates, and each is then
- * looked up and tested as a fetch would. A stale entry can therefore cost time, but never a row.
+ * looked up and tested as a fetch would. A stale entry can therefore cost time, but never a row. A
+ * {@link KeySeek} may propose them too.
  */
 final class ScanReader implements TargetReader {
   /** Stepping over a record costs about as much as testing this many packed rows. */
@@ -58,7 +59,9 @@ final class ScanReader implements TargetReader {
   private final BestSoFar best;
   private final @Nullable TermSearch search;
   private final SourcePlanner planner;
+  private final KeySeek keys;
   private final RowResolver resolver;
+  private final RowResolver decider;
   private final RowEmitter emitter;
   private final VertexKey vertex = new VertexKey();
   private final Chunk chunk = new Chunk();
@@ -90,7 +93,16 @@ final class ScanReader implements TargetReader {
         TermSearch.among(
             spec.filters(), context.fetches, false, label, rows -> context.examinedRows += rows);
     planner =
-        new SourcePlanner(context.fetches, false, label, spec.filters(), search, this::hasRows);
+        new SourcePlanner(
+            context.fetches,
+            false,
+            label,
+            spec.filters(),
+            search,
+            footer -> footer.hasRowsOf(label));
+    keys = new KeySeek(context, spec);
+    decider =
+        new RowResolver(context.visibility, context.fetches, context.ownChanges, decidingTokens);
     int tokenMask = decidingTokens | RowEmitter.tokenMask(List.of(), spec.projection());
     resolver = new RowResolver(context.visibility, context.fetches, context.ownChanges, tokenMask);
     emitter = new RowEmitter(context, spec.projection());
@@ -135,12 +147,32 @@ final class ScanReader implements TargetReader {
       return null;
     }
     long before = start == null ? 0 : start.emitted();
-    range = plan.rangeFrom(fromHash, rowsPerStep(context, anyOrderLimit, start));
+    keys.forgetGuesses();
+    List<VertexId> byKeys =
+        maySeekKeys(plan, cutoff, start)
+            ? keys.candidates(partition, view, key -> passes(view, key))
+            : null;
+    if (context.fetches.wantedCount() > wantedBefore) {
+      return null;
+    }
+    range =
+        byKeys != null
+            ? new HashRange(fromHash, HashRange.LAST_HASH)
+            : plan.rangeFrom(fromHash, rowsPerStep(context, anyOrderLimit, start));
     ahead = following(plan, range, anyOrderLimit, start);
     wanted = anyOrderLimit - before;
     emitted = 0;
     chosen = null;
-    if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
+    if (byKeys != null) {
+      for (VertexId key : byKeys) {
+        if (range.contains(key.hash())) {
+          chosen().add(key.label(), key.key(), key.text());
+        }
+      }
+      if (chosen != null) {
+        resolveAll(view, chosen.vertices());
+      }
+    } else if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
       Sought sought = label == ReadSpec.ANY_LABEL ? null : planner.sought(cutoff);
       collectChanged(partition, view, sought, search, mayMakeAMatch);
       for (Source source : plan.sources()) {
@@ -157,7 +189,28 @@ final class ScanReader implements TargetReader {
     context.rows.endGroup(0, emitted);
     return range.isLast() || emitted >= wanted
         ? null
-        : Position.atHash(range.to() + 1, before + emitted);
+        : Position.atHash(range.to() + 1, before + emitted, byKeys != null);
+  }
+
+  /** Unless something narrower serves, or an earlier step has found the keys too many. */
+  private boolean maySeekKeys(
+      SourcePlanner.Plan plan, @Nullable IndexCutoff cutoff, @Nullable Position start) {
+    return label >= 0
+        && label < Catalog.FIRST_INTERNAL_LABEL
+        && !givesCandidates
+        && search == null
+        && !plan.usesIndex()
+        && (start == null || start.isByKeys())
+        && (keys.narrows() || !plan.sources().isEmpty() || planner.sought(cutoff) == null);
+  }
+
+  private boolean passes(PartitionView view, VertexId key) {
+    context.examinedRows += COST_OF_A_RECORD;
+    return filter.testKey(vertex.set(key))
+        && decider.resolve(view, vertex)
+        && (decider.isChanged()
+            ? filter.test(decider.properties())
+            : filter.select(decider.packed(), context.selection) > 0);
   }
 
   private @Nullable IndexCutoff findCutoff(PartitionView view, Condition toNarrow) {
@@ -188,6 +241,7 @@ final class ScanReader implements TargetReader {
                   }
                   if (emitted - uncounted < wanted
                       && record.tag() == ListTag.ROW
+                      && keys.admits(vertex)
                       && emitter.vertex(vertex, record.firstChunk(chunk), filter)) {
                     countEmitted();
                   }
@@ -354,15 +408,7 @@ final class ScanReader implements TargetReader {
         && range.contains(record.readKey(vertex).hash());
   }
 
-  private boolean hasRows(SegmentFooter footer) {
-    return label == ReadSpec.ANY_LABEL
-        ? !footer.labels().isEmpty()
-        : footer.labels().contains(label);
-  }
-
   private boolean hasLabel(int candidate) {
-    return label == ReadSpec.ANY_LABEL
-        ? candidate < Catalog.FIRST_INTERNAL_LABEL
-        : label == candidate;
+    return ReadSpec.covers(label, candidate);
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import keystone.model.BloomFilter;
 import keystone.model.io.ByteWriter;
 import keystone.store.column.Shape;
-import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.manifest.Subjects;
 import keystone.store.page.Page;
 import keystone.store.page.PageWriter;
@@ -22,13 +21,12 @@ import keystone.store.page.PageWriter;
 final class BlockWriter {
   private static final int FILTER_BITS_PER_KEY = 10;
   private static final int GAPS_PER_PAGE = 32;
+  private static final int NO_ROW = -1;
 
   private final PageWriter pages;
   private final int blockBytes;
   private final KeyPages.Writer keys;
-  // A flush is meant to be resident, where its keys would only take room twice. A window may not
-  // fit.
-  private final boolean isFlush;
+  private final ListCounts.Writer counts = new ListCounts.Writer();
   private final ByteWriter block = new ByteWriter();
 
   private final ByteWriter record = new ByteWriter();
@@ -37,13 +35,12 @@ final class BlockWriter {
   private final Int2ObjectLinkedOpenHashMap<Shape> summaries = new Int2ObjectLinkedOpenHashMap<>();
   private final IntLinkedOpenHashSet labels = new IntLinkedOpenHashSet();
   private long firstHash;
-  private boolean nextHasRow;
+  private int nextRowTag = NO_ROW;
 
-  BlockWriter(PageWriter pages, SegmentLimits limits, Age age) {
+  BlockWriter(PageWriter pages, SegmentLimits limits) {
     this.pages = pages;
     blockBytes = limits.blockBytes();
     keys = new KeyPages.Writer(limits);
-    isFlush = age == Age.FRESH;
   }
 
   Subjects subjects() {
@@ -59,7 +56,7 @@ final class BlockWriter {
     Shape before = summaries.get(rows.tag());
     if (!ListTag.isEdges(rows.tag())) {
       labels.add(label);
-      nextHasRow = rows.tag() == ListTag.ROW;
+      nextRowTag = rows.tag();
       if (before == null) {
         summaries.put(rows.tag(), new Shape().reset(rows.tag()));
       }
@@ -67,6 +64,10 @@ final class BlockWriter {
       summaries.put(
           rows.tag(), (before == null ? new Shape().reset(rows.tag()) : before).union(rows));
     }
+  }
+
+  void count(int label, int tag, int rows) {
+    counts.add(label, tag, rows);
   }
 
   void addRecord(VertexKey vertex, ByteWriter directory, ByteWriter payloads) {
@@ -87,10 +88,10 @@ final class BlockWriter {
       }
     }
     hashes.add(vertex.hash());
-    if (nextHasRow && !isFlush) {
-      keys.add(vertex);
+    if (nextRowTag != NO_ROW) {
+      keys.add(vertex, nextRowTag);
     }
-    nextHasRow = false;
+    nextRowTag = NO_ROW;
   }
 
   void finish(List<Shape> dictionary, PairFilters.Writer pairs, ColumnCopier copier) {
@@ -109,6 +110,7 @@ final class BlockWriter {
     filter.write(footer);
     keys.write(pages, footer);
     footer.writeList(copies, ColumnCopies.Extent::write);
+    counts.write(footer);
     pairs.write(footer, index.end());
     pages.finish(footer);
   }

@@ -1,34 +1,38 @@
 package keystone.store.segment;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.Comparator;
+import java.util.List;
+import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.store.column.Chunk;
+import keystone.model.read.ReadSpec;
 import keystone.store.column.ChunkEncoder;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
+import keystone.store.index.Bisection;
 import keystone.store.page.PageWriter;
-import keystone.store.page.Pages;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that have a row in a segment, exactly, in pages of their own. An integer takes one to
- * four bytes as a rule, where its record takes hundreds, so memory can hold all of a label's.
- * Whether a vertex exists, which nearly every write asks, then needs nothing cold. Immutable.
+ * The keys that have a row or a row's tombstone in a segment, in order, in pages of their own. An
+ * integer takes one to four bytes as a rule, where its record takes hundreds, so memory can hold
+ * all of a label's. Whether a vertex exists, which nearly every write asks, then needs nothing
+ * cold. They also list a small label, and a range of keys. Immutable.
  *
  * <pre>
- * in the footer  count (label count (first:long offset size)*)*
+ * in the footer  count (label tag count (first:long offset size [separator])*)*      {@link KeyList}
  * page           a framed {@link Chunk} of one column: each key's distance from the one before
  * </pre>
  *
  * <p>A label's string keys are listed under the label's complement, and are in {@link TextKeys}.
+ * Before version 4, flushes, tombstones and lists of only a few keys were left out.
  */
 public final class KeyPages {
-  static final KeyPages NONE = new KeyPages();
+  static final KeyPages NONE = new KeyPages(List.of(), 1);
 
   /** What the pages say of a vertex. */
   public enum Answer {
@@ -38,27 +42,18 @@ public final class KeyPages {
     WANTED
   }
 
-  private record Run(long[] firstKeys, long[] offsets, int[] sizes) {}
+  private final List<KeyList> lists;
+  private final boolean complete;
+  private final long pageBytes;
 
-  private final Int2ObjectMap<Run> byLabel = new Int2ObjectArrayMap<>(0);
+  private KeyPages(List<KeyList> unsorted, int version) {
+    lists = unsorted.stream().sorted(Comparator.comparingInt(KeyList::label)).toList();
+    complete = version >= 4;
+    pageBytes = lists.stream().mapToLong(KeyList::pageBytes).sum();
+  }
 
-  private long pageBytes;
-
-  private KeyPages() {}
-
-  KeyPages(ByteReader in) {
-    for (int left = in.readCount(); left > 0; left--) {
-      int label = in.readVarInt();
-      int count = in.readCount();
-      Run run = new Run(new long[count], new long[count], new int[count]);
-      for (int page = 0; page < count; page++) {
-        run.firstKeys[page] = in.readLong();
-        run.offsets[page] = in.readVarLong();
-        run.sizes[page] = in.readVarInt();
-        pageBytes += run.sizes[page];
-      }
-      byLabel.put(label, run);
-    }
+  static KeyPages read(ByteReader in, int version) {
+    return new KeyPages(in.readList(from -> new KeyList(from, version)), version);
   }
 
   /** The size of all the pages. */
@@ -66,84 +61,89 @@ public final class KeyPages {
     return pageBytes;
   }
 
-  /** Whether the pages can say if the vertex has a row. */
-  public boolean cover(VertexKey vertex) {
-    return byLabel.containsKey(listedLabel(vertex));
+  /** The list that says whether the vertex has a row, or null if there is none. */
+  public @Nullable KeyList listOf(VertexKey vertex) {
+    return rowsOf(vertex.label(), vertex.text() != null);
   }
 
-  /** For a vertex that they cover. */
-  public Answer find(VertexKey vertex, Pages pages) {
-    Run run = Objects.requireNonNull(byLabel.get(listedLabel(vertex)));
-    byte[] utf8 = vertex.utf8();
-    int found =
-        Arrays.binarySearch(run.firstKeys, utf8 == null ? vertex.key() : TextKeys.placeOf(vertex));
-    if (found == -1 || (found >= 0 && utf8 == null)) {
-      return found >= 0 ? Answer.HAS_ROW : Answer.NO_ROW;
-    }
-    int number = found >= 0 ? found : -found - 2;
-    ByteReader page = pages.page(run.offsets[number], run.sizes[number]);
-    if (page == null) {
-      return Answer.WANTED;
-    }
-    boolean has =
-        utf8 == null ? has(page, run.firstKeys[number], vertex.key()) : TextKeys.has(page, utf8);
-    return has ? Answer.HAS_ROW : Answer.NO_ROW;
+  /** Whether all the rows of a label in a range are listed. */
+  public boolean cover(int label, KeyRange range) {
+    return complete
+        || ((!range.hasIntegers() || rowsOf(label, false) != null)
+            && (!range.hasTexts() || rowsOf(label, true) != null));
   }
 
-  private static int listedLabel(VertexKey vertex) {
-    return vertex.text() == null ? vertex.label() : ~vertex.label();
-  }
-
-  private static boolean has(ByteReader page, long firstKey, long sought) {
-    Chunk distances = new Chunk().wrapFramed(page);
-    long key = firstKey;
-    for (int row = 0; row < distances.rows() && key < sought; row++) {
-      key += distances.bits(0, row);
-    }
-    return key == sought;
+  /** The lists of a label, or for {@link ReadSpec#ANY_LABEL} of all but the system's own. */
+  public List<KeyList> of(int label) {
+    return label == ReadSpec.ANY_LABEL
+        ? lists.subList(0, firstOf(Catalog.FIRST_INTERNAL_LABEL))
+        : lists.subList(firstOf(label), firstOf(label + 1));
   }
 
   long memoryBytes() {
-    return byLabel.values().stream().mapToLong(run -> 96 + 20L * run.sizes.length).sum();
+    return lists.stream().mapToLong(KeyList::memoryBytes).sum();
   }
 
-  /** Gathers integers, at eight bytes each, and writes them when the segment ends. */
+  private @Nullable KeyList rowsOf(int label, boolean texts) {
+    for (int at = firstOf(label); at < lists.size() && lists.get(at).label() == label; at++) {
+      if (lists.get(at).tag() == ListTag.ROW && lists.get(at).isOfTexts() == texts) {
+        return lists.get(at);
+      }
+    }
+    return null;
+  }
+
+  private int firstOf(int label) {
+    return Bisection.first(0, lists.size(), at -> lists.get(at).label() >= label);
+  }
+
+  /**
+   * Gathers integers, at eight bytes each, until the segment ends, and strings until a run does.
+   */
   static final class Writer {
-    private final Int2ObjectMap<LongArrayList> keysByLabel = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectMap<TextKeys> textsByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private static final int ARRAY_BYTES = 24;
+
+    // Both are by a label above the one bit of a row's tag.
+    private final Int2ObjectMap<LongArrayList> integers = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<TextKeys> texts = new Int2ObjectLinkedOpenHashMap<>();
     private final SegmentLimits limits;
-    private final int keysPerPage;
+    private long textBytes;
 
     Writer(SegmentLimits limits) {
       this.limits = limits;
-      this.keysPerPage = limits.chunkRows();
     }
 
-    void add(VertexKey vertex) {
-      if (vertex.text() == null) {
-        keysByLabel.computeIfAbsent(vertex.label(), _ -> new LongArrayList()).add(vertex.key());
+    void add(VertexKey vertex, int tag) {
+      int list = vertex.label() << 1 | tag;
+      byte[] utf8 = vertex.utf8();
+      if (utf8 == null) {
+        integers.computeIfAbsent(list, _ -> new LongArrayList()).add(vertex.key());
       } else {
-        textsByLabel.computeIfAbsent(vertex.label(), _ -> new TextKeys(limits)).add(vertex);
+        texts.computeIfAbsent(list, _ -> new TextKeys(limits)).add(vertex);
+        textBytes += ARRAY_BYTES + utf8.length;
       }
     }
 
-    /** Strings are too long to hold until the end. Call it between blocks. */
+    /** Call it between blocks. */
     void writeFullPages(PageWriter pages) {
-      textsByLabel.values().forEach(texts -> texts.writePageIfFull(pages));
+      if (textBytes > limits.bufferBytes() / 4) {
+        texts.values().forEach(keys -> keys.endRun(pages));
+        textBytes = 0;
+      }
     }
 
-    /** A label with only a few keys is left out: it would cost the footer more than it saves. */
     void write(PageWriter pages, ByteWriter footer) {
-      keysByLabel.values().removeIf(keys -> keys.size() < keysPerPage / 8);
-      textsByLabel.values().removeIf(texts -> texts.count() < keysPerPage / 8);
-      footer.writeVarInt(keysByLabel.size() + textsByLabel.size());
-      textsByLabel.forEach((label, texts) -> {
-        footer.writeVarInt(~label);
-        texts.finish(pages, footer);
+      footer.writeVarInt(integers.size() + texts.size());
+      texts.forEach((list, keys) -> {
+        footer.writeVarInt(~(list >>> 1));
+        footer.writeVarInt(list & 1);
+        keys.finish(pages, footer);
       });
-      keysByLabel.forEach((label, keys) -> {
+      int keysPerPage = limits.chunkRows();
+      integers.forEach((list, keys) -> {
         Arrays.sort(keys.elements(), 0, keys.size());
-        footer.writeVarInt(label);
+        footer.writeVarInt(list >>> 1);
+        footer.writeVarInt(list & 1);
         footer.writeVarInt(Math.ceilDiv(keys.size(), keysPerPage));
         for (int from = 0; from < keys.size(); from += keysPerPage) {
           ByteWriter page = pageOf(keys, from, Math.min(keys.size(), from + keysPerPage));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.BloomFilter;
 import keystone.model.io.ByteReader;
+import keystone.model.read.ReadSpec;
 import keystone.store.column.Shape;
 import keystone.store.column.Shapes;
 import keystone.store.page.Footer;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *          filter                                  of the records' hashes
  *          keys                                    {@link KeyPages}; not in version 1
  *          count (offset size)*                    any directory of {@link ColumnCopies}; since 3
+ *          counts                                  {@link ListCounts}; since 4
  *          (tag filter)*                           {@link PairFilters}, to the end
  * </pre>
  *
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentFooter implements Footer {
   static final int MAGIC = 0x4745534B;
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final int FIXED_OVERHEAD_BYTES = 600;
 
@@ -45,6 +47,7 @@ public final class SegmentFooter implements Footer {
   private final BloomFilter filter;
   private final KeyPages keys;
   private final List<Extent> copies;
+  private final @Nullable ListCounts counts;
   private final PairFilters pairs;
   private final boolean hasTombstones;
 
@@ -68,8 +71,9 @@ public final class SegmentFooter implements Footer {
     labels = new IntOpenHashSet(in.readIntArray());
     blocks = BlockIndex.read(in, version);
     filter = BloomFilter.read(in);
-    keys = version == 1 ? KeyPages.NONE : new KeyPages(in);
+    keys = version == 1 ? KeyPages.NONE : KeyPages.read(in, version);
     copies = version < 3 ? List.of() : in.readList(Extent::read);
+    counts = version < 4 ? null : new ListCounts(in);
     pairs = new PairFilters(in);
   }
 
@@ -100,6 +104,13 @@ public final class SegmentFooter implements Footer {
     return labels;
   }
 
+  /**
+   * False if it has no row or row's tombstone of a label, which may be {@link ReadSpec#ANY_LABEL}.
+   */
+  public boolean hasRowsOf(int label) {
+    return label == ReadSpec.ANY_LABEL ? !labels.isEmpty() : labels.contains(label);
+  }
+
   public boolean mayContain(long hash) {
     return filter.mayContain(hash);
   }
@@ -111,6 +122,11 @@ public final class SegmentFooter implements Footer {
   /** The page that lists its {@link ColumnCopies}, if it has any. */
   public List<Extent> copies() {
     return copies;
+  }
+
+  /** Null if an earlier release wrote it. */
+  public @Nullable ListCounts counts() {
+    return counts;
   }
 
   public PairFilters pairs() {
@@ -133,6 +149,7 @@ public final class SegmentFooter implements Footer {
         + blocks.memoryBytes()
         + filter.sizeBytes()
         + keys.memoryBytes()
+        + (counts == null ? 0 : counts.memoryBytes())
         + pairs.memoryBytes();
   }
 

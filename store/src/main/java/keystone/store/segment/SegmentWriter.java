@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a segment to a sink. It holds one group of one list at a time, 4 MB of {@link
- * ColumnCopies}, up to 16 bytes for each vertex, and up to 16 MB for {@link PairFilters}. For one
- * thread.
+ * ColumnCopies} and of string keys, up to 16 bytes for each vertex, and up to 16 MB for {@link
+ * PairFilters}. For one thread.
  *
  * <p>Give the vertices in {@link VertexKey#ORDER}. For each, give its row first, if it has one
  * here; then its edges, with those of one direction and type together, in ascending order of id.
@@ -93,7 +93,7 @@ public final class SegmentWriter {
     this.catalog = catalog;
     this.limits = limits;
     pages = new PageWriter(sink, SegmentFooter.MAGIC, SegmentFooter.FORMAT_VERSION);
-    blocks = new BlockWriter(pages, limits, age);
+    blocks = new BlockWriter(pages, limits);
     longList = new LongListWriter(pages, limits);
     copier = new ColumnCopier(pages, limits);
   }
@@ -155,6 +155,7 @@ public final class SegmentWriter {
     }
     startList(listTag);
     rowCount += count;
+    blocks.count(vertex.label(), tag, count);
     if (timeColumn >= 0) {
       times.add(ListTag.type(tag), source.values(timeColumn), selection, count);
     }
@@ -329,6 +330,7 @@ public final class SegmentWriter {
     if (count == 0) {
       return;
     }
+    blocks.count(vertex.label(), tag, count);
     notePairs(count, rows::farHash);
     if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
       copier.add(vertex, rows);

@@ -3,10 +3,9 @@ package keystone.store.tier;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shapes;
 import keystone.store.manifest.SegmentRef;
-import keystone.store.segment.KeyPages;
+import keystone.store.page.Pages;
 import keystone.store.segment.ListSummaries;
 import keystone.store.segment.SegmentFooter;
-import keystone.store.segment.VertexKey;
 import org.jspecify.annotations.Nullable;
 
 /** This node's handle on a segment. Readers on any thread take what is in memory at the moment. */
@@ -50,9 +49,11 @@ public final class Segment extends StoredObject {
     return oldSummaries;
   }
 
-  /** For a vertex that its footer's key pages cover. */
-  public KeyPages.Answer findKey(KeyPages keys, VertexKey vertex, Fetches fetches) {
-    return keys.find(vertex, keyPages.through(fetches, this, keys.pageBytes()));
+  /** The way to its footer's key pages. */
+  public Pages keyPages(SegmentFooter footer, Fetches fetches) {
+    return slabs() != null
+        ? fetches.pages(this, true)
+        : keyPages.through(fetches, this, footer.keys().pageBytes());
   }
 
   /** Whether its edges have left their recent window. */

@@ -133,8 +133,7 @@ public final class ExpectedRows {
                   Direction.OUT,
                   half.far(),
                   half.edgeId(),
-                  half.properties(),
-                  half.vertex()));
+                  half.properties(), scan.starts() ? half.vertex() : null));
         }
       }
     } else {

@@ -27,7 +27,9 @@ public record RandomReads(RandomData data) {
 
   public Request next() {
     VertexColumn vertices = vertices(1 + data.random.nextInt(5));
-    return switch (data.random.nextInt(10)) {
+    return switch (data.random.nextInt(14)) {
+      case 10, 11 -> new Request(count(), ReadInput.NONE);
+      case 12, 13 -> new Request(keyScan(), ReadInput.NONE);
       case 0 ->
           new Request(
               new ReadSpec.Fetch(filters(Filter.KEY), projection(false, Limit.NONE)),
@@ -56,6 +58,32 @@ public record RandomReads(RandomData data) {
     Limit limit = limit(0);
     return new ReadSpec.Scan(
         data.oneIn(2) ? 0 : label(), filters(Filter.KEY), limit, projection(false, limit));
+  }
+
+  private ReadSpec count() {
+    return data.oneIn(2)
+        ? new ReadSpec.Scan(label(), List.of(), Limit.NONE, Projection.COUNT)
+        : new ReadSpec.EdgeScan(
+            data.random.nextInt(-1, 2), false, List.of(), Limit.NONE, Projection.COUNT, expiries());
+  }
+
+  private ReadSpec keyScan() {
+    List<Filter> filters = data.oneIn(3) ? filters(Filter.KEY) : new ArrayList<>();
+    for (int left = data.random.nextInt(3); left > 0; left--) {
+      Object operand =
+          switch (data.random.nextInt(6)) {
+            case 0 -> data.operand(2);
+            case 1 -> (double) data.vertex().key() - data.random.nextInt(2) / 2.0;
+            default -> data.vertex().keyValue();
+          };
+      filters.add(new Filter(Filter.KEY, data.pick(EXACT), operand));
+    }
+    Limit limit =
+        (data.oneIn(3)
+                ? Limit.NONE
+                : new Limit(1 + data.random.nextInt(8), Filter.KEY, data.oneIn(2)))
+            .withStable(data.oneIn(2));
+    return new ReadSpec.Scan(data.oneIn(4) ? 1 : 0, filters, limit, projection(false, limit));
   }
 
   private ReadSpec edgeScan() {
