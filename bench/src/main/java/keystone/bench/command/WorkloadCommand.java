@@ -163,6 +163,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
       description = {
         "SECOND:kill|pause|resume:NAME, SECOND:up or SECOND:run:COMMAND; repeatable.",
         "Or for a span: FROM-TO:late|lossy|slow_disk|stall|pause|kill:NAME, FROM-TO:cut:NAME/NAME.",
+        "Or FROM-TO:throttle:PERCENT of the bucket's answers, or FROM-TO:scans|idle:COUNT of clients.",
         "NAME is a process, leader, follower or all. A command finds the cluster in $$DIR."
       })
   List<Fault> faults = new ArrayList<>();

@@ -19,11 +19,15 @@ public final class BoltCodec implements Codec {
   /** Stands for a statement's number, to ask for the routing table. */
   static final int ROUTING_TABLE = -1;
 
+  /** Stands for the first statement, in a transaction that is left open. */
+  static final int LEFT_OPEN = -2;
+
   private static final int MAGIC = 0x6060B017;
   private static final int VERSION_5_8 = 0x0805;
   private static final byte HELLO = 0x01;
   private static final byte RESET = 0x0F;
   private static final byte RUN = 0x10;
+  private static final byte BEGIN = 0x11;
   private static final byte PULL = 0x3F;
   private static final byte ROUTE = 0x66;
   private static final byte LOGON = 0x6A;
@@ -95,7 +99,11 @@ public final class BoltCodec implements Codec {
       phase = Phase.ROUTING;
       return;
     }
-    Template template = templates.get(statement);
+    if (statement == LEFT_OPEN) {
+      int start = begin(out, BEGIN, 1);
+      end(out.put((byte) PackStream.MAP), start);
+    }
+    Template template = templates.get(Math.max(0, statement));
     int start = begin(out, RUN, 3);
     out.put(template.text()).put((byte) (PackStream.MAP + template.names().length));
     for (int i = 0; i < template.names().length; i++) {

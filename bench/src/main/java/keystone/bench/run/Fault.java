@@ -9,14 +9,15 @@ import java.util.regex.Pattern;
  *
  * @param untilSeconds when it is undone; the same as its start if it is done once and left
  * @param subject a process's name, {@code leader}, {@code follower} or {@code all}; two of them and
- *     a slash for {@code CUT}; or a shell command for {@code RUN}
+ *     a slash for {@code CUT}; a shell command for {@code RUN}; or a number
  */
 public record Fault(double atSeconds, double untilSeconds, Action action, String subject) {
   private static final Pattern ONCE =
       Pattern.compile("(\\d+(?:\\.\\d+)?):(?:(kill|pause|resume|run):(.+)|up)", Pattern.DOTALL);
   private static final Pattern HELD =
       Pattern.compile(
-          "(\\d+)-(\\d+):(late|lossy|slow_disk|stall|pause|kill|cut(?=:[^/]+/[^/]+$)):(.+)");
+          "(\\d+)-(\\d+):(late|lossy|slow_disk|stall|pause|kill|cut(?=:[^/]+/[^/]+$)"
+              + "|throttle(?=:(?:100|\\d\\d?)$)|(?:scans|idle)(?=:\\d{1,4}$)):(.+)");
 
   /** {@code UP} starts whichever processes are missing. The last four are {@code Slowdown}s. */
   public enum Action {
@@ -26,6 +27,12 @@ public record Fault(double atSeconds, double untilSeconds, Action action, String
     UP,
     RUN,
     CUT,
+    /** The blob service answers 503 to this percentage of requests. */
+    THROTTLE,
+    /** So many clients each scan the whole graph, again and again. */
+    SCANS,
+    /** So many transactions stay open, and do nothing. */
+    IDLE,
     LATE,
     LOSSY,
     SLOW_DISK,
@@ -50,7 +57,8 @@ public record Fault(double atSeconds, double untilSeconds, Action action, String
     if (!once.matches()) {
       throw new IllegalArgumentException(
           "expected SECOND:kill|pause|resume:NAME, SECOND:up, SECOND:run:COMMAND,"
-              + " FROM-TO:late|lossy|slow_disk|stall|pause|kill:NAME or FROM-TO:cut:NAME/NAME");
+              + " FROM-TO:late|lossy|slow_disk|stall|pause|kill:NAME, FROM-TO:cut:NAME/NAME,"
+              + " FROM-TO:throttle:PERCENT or FROM-TO:scans|idle:COUNT");
     }
     double atSeconds = Double.parseDouble(once.group(1));
     return once.group(2) == null
@@ -72,13 +80,16 @@ public record Fault(double atSeconds, double untilSeconds, Action action, String
   }
 
   boolean namesProcesses() {
-    return action != Action.UP && action != Action.RUN;
+    return switch (action) {
+      case UP, RUN, THROTTLE, SCANS, IDLE -> false;
+      case KILL, PAUSE, RESUME, CUT, LATE, LOSSY, SLOW_DISK, STALL -> true;
+    };
   }
 
   boolean needsAgent() {
     return switch (action) {
       case CUT, LATE, LOSSY, SLOW_DISK -> true;
-      case KILL, PAUSE, RESUME, UP, RUN, STALL -> false;
+      case KILL, PAUSE, RESUME, UP, RUN, STALL, THROTTLE, SCANS, IDLE -> false;
     };
   }
 }

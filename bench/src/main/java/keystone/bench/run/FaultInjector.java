@@ -12,7 +12,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import keystone.bench.host.Programs;
+import keystone.bench.load.Login;
 import keystone.bench.run.Fault.Action;
+import keystone.bench.system.BlobService;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.ServerProcess;
 import keystone.faults.Agents;
@@ -104,8 +106,12 @@ public final class FaultInjector implements AutoCloseable {
   private void hold(Fault fault, long untilNanos) throws IOException, InterruptedException {
     List<Closeable> undo = new ArrayList<>();
     try {
-      for (ServerProcess victim : named(subjects(fault).getFirst())) {
-        undo.add(inflict(fault, victim));
+      if (fault.namesProcesses()) {
+        for (ServerProcess victim : named(subjects(fault).getFirst())) {
+          undo.add(inflict(fault, victim));
+        }
+      } else {
+        undo.add(burden(fault.action(), Integer.parseInt(fault.subject())));
       }
       TimeUnit.NANOSECONDS.sleep(untilNanos - System.nanoTime());
     } finally {
@@ -113,6 +119,15 @@ public final class FaultInjector implements AutoCloseable {
         each.close();
       }
     }
+  }
+
+  private Closeable burden(Action action, int number) throws IOException {
+    return switch (action) {
+      case THROTTLE -> new BlobService(cluster.blobService()).throttle(number / 100.0);
+      case SCANS -> new Scans(cluster.client(Login.NONE), number, events::add);
+      default ->
+          cluster.client(Login.NONE).leaveOpen("MATCH (a:Account {id: 1}) RETURN count(a)", number);
+    };
   }
 
   private Closeable inflict(Fault fault, ServerProcess victim) throws IOException {

@@ -2,6 +2,7 @@ package keystone.bench.system;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -63,6 +64,12 @@ public record BlobService(InetSocketAddress address) {
                 faults.p99LatencyMillis(),
                 faults.bytesPerSecond(),
                 faults.errorRate()));
+  }
+
+  /** Has a share of requests answered with 503, until the result is closed. */
+  public Closeable throttle(double share) throws IOException {
+    HttpPorts.call("PUT", address, "/_faults?errorRate=" + share);
+    return () -> HttpPorts.call("PUT", address, "/_faults?errorRate=0");
   }
 
   /** Lets a loaded cluster settle at full speed, and then gives the service a cloud's latency. */
