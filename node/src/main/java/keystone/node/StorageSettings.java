@@ -87,6 +87,13 @@ public record StorageSettings(
     return (Runtime.getRuntime().maxMemory() - memoryBytes) * 3 / 4;
   }
 
+  /**
+   * What may be swapped out. A restart, or a node whose disk is full, holds much of it on the heap.
+   */
+  long swapBytes() {
+    return Math.min(MAX_UNFLUSHED_BYTES - unflushedBytes(), workingBytes() / 2);
+  }
+
   /** The share of memory for logs and unflushed changes. */
   long unflushedBytes() {
     return Math.min(MAX_UNFLUSHED_BYTES, memoryBytes / 4);

@@ -21,6 +21,9 @@ public interface Disk {
   /** Deletes durably, if the file exists. */
   void delete(String name) throws IOException;
 
+  /** Empty swap space on this disk. This call does not block. */
+  SwapSpace newSwapSpace();
+
   /** An open file. */
   interface File extends AutoCloseable {
     long size() throws IOException;

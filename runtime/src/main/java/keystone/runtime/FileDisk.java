@@ -104,6 +104,11 @@ public final class FileDisk implements Disk {
     }
   }
 
+  @Override
+  public SwapSpace newSwapSpace() {
+    return new MappedSwapSpace(folder);
+  }
+
   private static void createDurably(Path folder) throws IOException {
     Path parent = folder.getParent();
     if (parent != null && !Files.isDirectory(folder)) {

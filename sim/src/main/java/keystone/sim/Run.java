@@ -14,6 +14,7 @@ import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
+import keystone.node.replica.SwapSettings;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
 import keystone.sim.check.HistoryCheck;
@@ -80,11 +81,12 @@ public final class Run {
     simulation.setMaxTurnNanos(MAX_TURN_NANOS[Math.floorMod(seed, MAX_TURN_NANOS.length)]);
     crowdIdleNanos = CROWD_IDLE_NANOS[Math.floorMod(seed, CROWD_IDLE_NANOS.length)];
     this.trace = text -> trace.accept("%10.4f %s".formatted(simulation.nowNanos() / 1e9, text));
+    SwapSettings swap = Math.floorMod(seed, 7) < 3 ? SwapSettings.ALWAYS : SwapSettings.NONE;
     cluster =
         new SimCluster(
             simulation,
             scenario,
-            NodeSettings.tiny().with(HistorySettings.tiny()),
+            NodeSettings.tiny().with(HistorySettings.tiny(), swap),
             observer,
             this::proxyStarted);
     observer.history().watch(cluster.bucket());

@@ -1,6 +1,7 @@
 package keystone.simkit;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import keystone.runtime.Disk;
+import keystone.runtime.SwapSpace;
 
 /** A disk in memory that can lose power, fail, fill up, rot and be put back to an older state. */
 public final class SimDisk implements Disk {
@@ -71,6 +73,28 @@ public final class SimDisk implements Disk {
   @Override
   public void delete(String name) {
     files.remove(name);
+  }
+
+  /** Closing it zeroes its memory, which fails the checksums of whoever still reads it. */
+  @Override
+  public SwapSpace newSwapSpace() {
+    List<MemorySegment> segments = new ArrayList<>();
+    return new SwapSpace() {
+      @Override
+      public MemorySegment allocate(int sizeBytes) throws IOException {
+        if (full) {
+          throw new IOException("No space left on device");
+        }
+        long[] memory = new long[Math.ceilDiv(sizeBytes, Long.BYTES)];
+        segments.add(MemorySegment.ofArray(memory).asSlice(0, sizeBytes));
+        return segments.getLast();
+      }
+
+      @Override
+      public void close() {
+        segments.forEach(segment -> segment.fill((byte) 0));
+      }
+    };
   }
 
   /** A sparse file: a sector that holds only zeros takes no memory. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.runtime.Disk;
+import keystone.runtime.SwapSpace;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -65,6 +66,11 @@ final class ScrubAfterFaultTest {
   }
 
   private final class FailingDisk implements Disk {
+    @Override
+    public SwapSpace newSwapSpace() {
+      return files.newSwapSpace();
+    }
+
     @Override
     public List<String> list() {
       return files.list();

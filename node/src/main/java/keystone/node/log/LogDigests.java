@@ -27,7 +27,7 @@ public final class LogDigests {
     int prepares = 0;
     int replicated = 0;
     for (Records records = log.allRecords(); records.next(); ) {
-      sum.update(log.array(), records.start(), records.end() - records.start());
+      sum.update(records.array(), records.start(), records.end() - records.start());
       ByteReader body = records.body();
       if (records.kind() == RecordKind.PREPARE) {
         if (Integer.bitCount(++prepares) == 1) {

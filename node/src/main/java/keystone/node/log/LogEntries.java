@@ -50,12 +50,11 @@ public final class LogEntries {
 
   /** Saves the records of the log that follow an index. */
   public void records(int partition, PartitionLog log, long previousIndex) {
-    int offset = log.offsetAfter(previousIndex);
-    int length = log.sizeBytes() - offset;
+    ByteReader records = log.encodedAfter(previousIndex, log.lastIndex());
     ByteWriter out = start(RECORDS, partition);
     out.writeVarLong(previousIndex);
-    out.writeVarInt(length);
-    out.writeRaw(log.array(), offset, length);
+    out.writeVarInt(records.remaining());
+    out.writeRaw(records.array(), records.position(), records.remaining());
   }
 
   public void promise(int partition, long epoch) {

@@ -1,7 +1,6 @@
 package keystone.node.log;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,9 +8,10 @@ import java.util.Map;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.runtime.SwapOut;
 
 /**
- * One partition's log, in memory: all that a replica needs besides the blob store.
+ * One partition's log, in memory or swap space: all that a replica needs besides the blob store.
  *
  * <p>Records after the <em>base</em> have consecutive indexes. Those up to the base are
  * <em>sealed</em>: they are replicated, so they can never be truncated, and only the ones that
@@ -27,20 +27,14 @@ import keystone.model.io.ByteWriter;
 public final class PartitionLog {
   private static final int MIN_CAPACITY_BYTES = 32;
 
-  /** Arrays grow by only a quarter, since their spare room counts against unflushed writes. */
-  private static final int GROWTH_DIVISOR = 4;
-
   private final long originIndex;
   // The sealed manifests, of which only the last counts.
   private final List<Span> manifests = new ArrayList<>(1);
   private int manifestBytes;
   private long baseIndex;
   private long baseTerm;
-  private byte[] bytes;
-  // starts[i] is where record originIndex + 1 + i starts; starts[count] is the end of the last.
-  private int[] starts = new int[4];
-  private int count;
-  private int sizeBytes;
+  // Its record number i has the index originIndex + 1 + i.
+  private final RecordBytes bytes;
   private long lastTerm;
 
   /** Every record from here on has the last term. Earlier ones may too. */
@@ -60,9 +54,7 @@ public final class PartitionLog {
     this.baseTerm = baseTerm;
     this.lastTerm = baseTerm;
     this.lastTermFromIndex = baseIndex;
-    this.bytes = bytes;
-    starts[0] = sealedBytes;
-    sizeBytes = sealedBytes;
+    this.bytes = new RecordBytes(bytes, sealedBytes);
     index(allBytes - sealedBytes);
     Records sealed = sealedRecords();
     if (sealed.next()) {
@@ -83,16 +75,16 @@ public final class PartitionLog {
     out.writeVarLong(baseTerm);
     int deadBytes = manifests.stream().mapToInt(Span::length).sum() - manifestBytes();
     out.writeVarInt(offsetAfter(baseIndex) - deadBytes);
-    out.writeVarInt(sizeBytes - deadBytes);
+    out.writeVarInt(sizeBytes() - deadBytes);
     if (!manifests.isEmpty()) {
-      out.writeRaw(bytes, manifests.getLast().start, manifestBytes());
+      copy(manifests.getLast().start, manifests.getLast().end, out);
     }
     int written = 0;
     for (Span manifest : manifests) {
-      out.writeRaw(bytes, written, manifest.start - written);
+      copy(written, manifest.start, out);
       written = manifest.end;
     }
-    out.writeRaw(bytes, written, sizeBytes - written);
+    copy(written, sizeBytes(), out);
   }
 
   public long baseIndex() {
@@ -100,7 +92,7 @@ public final class PartitionLog {
   }
 
   public long lastIndex() {
-    return originIndex + count;
+    return originIndex + bytes.count();
   }
 
   public long lastTerm() {
@@ -125,18 +117,27 @@ public final class PartitionLog {
     return index >= baseIndex && index <= lastIndex() && termAt(index) == term;
   }
 
-  /** The array that holds the records. It is valid until the log next changes. */
-  public byte[] array() {
-    return bytes;
+  /** The records after one index and through another. They are valid until the log next changes. */
+  public ByteReader encodedAfter(long index, long lastIndex) {
+    return bytes.between(offsetAfter(index), offsetAfter(lastIndex));
   }
 
-  /** Where in {@link #array()} the records after this index start. */
-  public int offsetAfter(long index) {
-    return index == lastIndex() ? sizeBytes : starts[(int) (index - originIndex)];
+  /** Where the records after this index start. */
+  int offsetAfter(long index) {
+    return bytes.start((int) (index - originIndex));
   }
 
   public int sizeBytes() {
-    return sizeBytes;
+    return bytes.sizeBytes();
+  }
+
+  public int swappedBytes() {
+    return bytes.swappedBytes();
+  }
+
+  /** Plans to swap out the records through an index, which must never be truncated. */
+  public SwapOut swapOut(long index) {
+    return bytes.swapOut((int) (index - originIndex));
   }
 
   /** The size of the record of the manifest at the base. */
@@ -144,56 +145,56 @@ public final class PartitionLog {
     return manifestBytes;
   }
 
-  /** With its spare room. */
+  /** With its spare room, and without the manifest at the base. */
   public long memoryBytes() {
-    return bytes.length + (long) Integer.BYTES * starts.length;
+    boolean holdsManifest =
+        swappedBytes() == 0
+            || (!manifests.isEmpty() && manifests.getLast().start >= swappedBytes());
+    return bytes.memoryBytes() - (holdsManifest ? manifestBytes : 0);
   }
 
   public int recordCount() {
-    return count;
+    return bytes.count();
+  }
+
+  public int recordsOnHeap() {
+    return bytes.countOnHeap();
   }
 
   /** Loads the end of the log, so that it is in the processor's cache when it is next used. */
   public int touchTail() {
-    return starts[count] + (sizeBytes < bytes.length ? bytes[sizeBytes] : 0);
+    return bytes.touchTail();
   }
 
   public Records sealedRecords() {
-    return new Records(bytes, 0, offsetAfter(baseIndex));
+    return records(0, offsetAfter(baseIndex));
   }
 
   public Records recordsAfter(long index) {
-    int offset = offsetAfter(index);
-    return new Records(bytes, offset, sizeBytes() - offset);
+    return records(offsetAfter(index), sizeBytes());
   }
 
   /** Both ends are included. A start at or before the origin takes in all records before it. */
   public Records recordsBetween(long fromIndex, long toIndex) {
-    int offset = fromIndex <= originIndex ? 0 : offsetAfter(fromIndex - 1);
-    return new Records(bytes, offset, offsetAfter(toIndex) - offset);
+    return records(offsetOf(fromIndex), offsetAfter(toIndex));
   }
 
   public Records allRecords() {
-    return new Records(bytes, 0, sizeBytes());
+    return records(0, sizeBytes());
   }
 
   /** The last index after {@code index} whose records fit in the bound, but at least the next. */
   public long lastIndexWithin(long index, int boundBytes) {
-    int from = (int) (index - originIndex);
-    if (sizeBytes() - starts[from] <= boundBytes) {
+    int from = offsetAfter(index);
+    if (sizeBytes() - from <= boundBytes) {
       return lastIndex();
     }
-    int found = Arrays.binarySearch(starts, from, count + 1, starts[from] + boundBytes);
-    return originIndex + Math.max(from + 1, found >= 0 ? found : -found - 2);
+    return Math.max(index + 1, indexAt(from + boundBytes) - 1);
   }
 
   /** Adds whole encoded records. */
   public void append(byte[] source, int offset, int length) {
-    int needed = Math.addExact(sizeBytes(), length);
-    if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / GROWTH_DIVISOR));
-    }
-    System.arraycopy(source, offset, bytes, sizeBytes(), length);
+    bytes.put(source, offset, length);
     index(length);
   }
 
@@ -201,8 +202,7 @@ public final class PartitionLog {
   public void truncateAfter(long index) {
     lastTerm = termAt(index);
     lastTermFromIndex = index;
-    count = (int) (index - originIndex);
-    sizeBytes = starts[count];
+    bytes.truncate((int) (index - originIndex));
   }
 
   /**
@@ -226,10 +226,10 @@ public final class PartitionLog {
     int manifestStart = offsetAfter(manifestIndex - 1);
     int manifestEnd = offsetAfter(manifestIndex);
     ByteWriter out = new ByteWriter();
-    out.writeRaw(bytes, manifestStart, manifestEnd - manifestStart);
-    kept.forEach(span -> out.writeRaw(bytes, span.start, span.length()));
+    copy(manifestStart, manifestEnd, out);
+    kept.forEach(span -> copy(span.start, span.end, out));
     int sealedBytes = out.size();
-    out.writeRaw(bytes, manifestEnd, sizeBytes() - manifestEnd);
+    copy(manifestEnd, sizeBytes(), out);
     return new PartitionLog(
         manifestIndex, termAt(manifestIndex), out.toArray(), sealedBytes, out.size());
   }
@@ -254,7 +254,7 @@ public final class PartitionLog {
     pair(fromIndex, lastIndex(), (_, _, _) -> {})
         .forEach((id, prepare) -> {
           Span first = prepare.getFirst();
-          Records record = new Records(bytes, first.start, first.length());
+          Records record = records(first.start, first.end);
           record.next();
           ByteReader body = record.body();
           TransactionId.read(body);
@@ -271,40 +271,50 @@ public final class PartitionLog {
   /** Matches a range's outcomes with their prepares, and returns the prepares that have none. */
   private Map<TransactionId, List<Span>> pair(long fromIndex, long toIndex, Outcomes outcomes) {
     Map<TransactionId, List<Span>> pending = new LinkedHashMap<>();
+    int offset = offsetOf(fromIndex);
     for (Records records = recordsBetween(fromIndex, toIndex); records.next(); ) {
+      int start = offset;
+      offset += records.end() - records.start();
       if (records.kind() == RecordKind.PREPARE) {
         pending
             .computeIfAbsent(TransactionId.read(records.body()), _ -> new ArrayList<>(1))
-            .add(new Span(records.start(), records.end()));
+            .add(new Span(start, offset));
       } else if (records.kind() == RecordKind.OUTCOME) {
         ByteReader body = records.body();
         List<Span> prepare = pending.remove(TransactionId.read(body));
         if (prepare != null) {
-          outcomes.accept(prepare, new Span(records.start(), records.end()), body.readVarLong());
+          outcomes.accept(prepare, new Span(start, offset), body.readVarLong());
         }
       }
     }
     return pending;
   }
 
-  /** The index of the record that starts at an offset, or the origin if it has none. */
+  /** The index of the record that holds an offset, or the origin if it has none. */
   private long indexAt(int offset) {
-    return offset < starts[0]
-        ? originIndex
-        : originIndex + 1 + Arrays.binarySearch(starts, 0, count, offset);
+    return originIndex + 1 + bytes.numberAt(offset);
+  }
+
+  private int offsetOf(long index) {
+    return index <= originIndex ? 0 : offsetAfter(index - 1);
+  }
+
+  private Records records(int from, int to) {
+    return new Records(bytes.between(from, to));
+  }
+
+  private void copy(int from, int to, ByteWriter out) {
+    ByteReader source = bytes.between(from, to);
+    out.writeRaw(source.array(), source.position(), to - from);
   }
 
   /** Gives indexes to the records that were just put after the last. */
   private void index(int length) {
-    for (Records records = new Records(bytes, sizeBytes(), length); records.next(); ) {
-      if (count + 1 == starts.length) {
-        starts = Arrays.copyOf(starts, starts.length + starts.length / GROWTH_DIVISOR);
-      }
-      starts[++count] = records.end();
+    for (Records records = records(sizeBytes(), sizeBytes() + length); records.next(); ) {
+      bytes.countRecord(records.end() - records.start());
       lastTermFromIndex = records.term() == lastTerm ? lastTermFromIndex : lastIndex();
       lastTerm = records.term();
     }
-    sizeBytes += length;
   }
 
   private long readTerm(long index) {

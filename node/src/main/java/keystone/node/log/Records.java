@@ -26,7 +26,11 @@ public final class Records {
   private RecordKind kind = RecordKind.NEW_TERM;
 
   public Records(byte[] bytes, int offset, int length) {
-    in = new ByteReader(bytes, offset, length);
+    this(new ByteReader(bytes, offset, length));
+  }
+
+  Records(ByteReader in) {
+    this.in = in;
   }
 
   /** Encodes one record, at the level of its body. */
@@ -73,6 +77,10 @@ public final class Records {
     ByteReader body = new ByteReader(in.array(), bodyStart, end() - bodyStart);
     body.setLevel(level);
     return body;
+  }
+
+  byte[] array() {
+    return in.array();
   }
 
   /** Where the record starts in the array. */

@@ -1,5 +1,6 @@
 package keystone.node.primary;
 
+import keystone.model.io.ByteReader;
 import keystone.node.log.PartitionLog;
 import keystone.node.replica.Copy;
 import keystone.wire.directory.CopyId;
@@ -65,7 +66,7 @@ final class Follower {
     long previous = Math.max(sentIndex, log.baseIndex());
     sentIndex = log.lastIndexWithin(previous, boundBytes);
     probeDue = false;
-    int offset = log.offsetAfter(previous);
+    ByteReader records = log.encodedAfter(previous, sentIndex);
     return new Append.Entry(
         partition,
         epoch,
@@ -73,9 +74,9 @@ final class Follower {
         previous,
         log.termAt(previous),
         copy.replicatedIndex(),
-        log.array(),
-        offset,
-        log.offsetAfter(sentIndex) - offset);
+        records.array(),
+        records.position(),
+        records.remaining());
   }
 
   void heard(AppendReply.Entry reply) {

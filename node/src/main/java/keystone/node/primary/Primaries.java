@@ -73,6 +73,13 @@ public final class Primaries {
     }
   }
 
+  public void swappedOut(int partition) {
+    Primary primary = get(partition);
+    if (primary != null) {
+      primary.swappedOut();
+    }
+  }
+
   public int runningJoins() {
     return joins.running();
   }

@@ -32,9 +32,10 @@ public final class Primary {
   private final Copy copy;
   private final long term;
   private final long termIndex;
-  private final Commits commits;
+
   private final SnapshotFloor floor;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(2);
+  private Commits commits;
   private Placement placement;
   private List<Follower> backups = List.of();
   private @Nullable Join join;
@@ -145,6 +146,11 @@ public final class Primary {
    */
   public void installed(Manifest manifest) {
     commits.forgetThrough(manifest.version());
+  }
+
+  /** Forgets all commits, which can be listed again from the log. */
+  public void swappedOut() {
+    commits = new Commits(copy);
   }
 
   /** Answers once everything that is now in the log is replicated. */

@@ -13,6 +13,7 @@ import keystone.node.log.LogMarks;
 import keystone.node.log.PartitionLog;
 import keystone.node.log.RecordKind;
 import keystone.node.log.Records;
+import keystone.runtime.SwapOut;
 import keystone.store.manifest.Manifest;
 import keystone.store.partition.Partition;
 import keystone.store.partition.Prepared;
@@ -175,12 +176,18 @@ public final class Copy {
     return Math.max(commitVersion, latestManifest().version());
   }
 
-  /** What a flush would free. */
+  /** What a flush would free of the heap. */
   public long memoryBytes() {
-    return log.memoryBytes()
-        - log.manifestBytes()
-        + COMMIT_BYTES_PER_RECORD * log.recordCount()
-        + data.memoryBytes();
+    return log.memoryBytes() + COMMIT_BYTES_PER_RECORD * log.recordsOnHeap() + data.memoryBytes();
+  }
+
+  long swappedBytes() {
+    return (long) log.swappedBytes() + data.view().memory().swappedBytes();
+  }
+
+  /** Plans to swap out what can no longer change (F8). All of it is let go by the next flush. */
+  List<SwapOut> swapOut() {
+    return List.of(log.swapOut(replicatedIndex), data.swapOut());
   }
 
   /** Loads what the next record will touch. The result means nothing. */

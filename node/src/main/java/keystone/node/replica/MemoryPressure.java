@@ -25,14 +25,17 @@ public final class MemoryPressure {
 
   private final Replicas replicas;
   private final long budgetBytes;
+  private final long swapAboveBytes;
   private final IntArrayList logs = new IntArrayList();
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private long logBytes;
   private int wantTicks;
+  private boolean maySwap;
 
-  public MemoryPressure(Replicas replicas, long budgetBytes) {
+  public MemoryPressure(Replicas replicas, NodeSettings settings) {
     this.replicas = replicas;
-    this.budgetBytes = budgetBytes;
+    budgetBytes = settings.unflushedBytes();
+    swapAboveBytes = settings.swap().aboveBytes();
   }
 
   /** Looks at every copy, so call it a few times a second. */
@@ -47,13 +50,14 @@ public final class MemoryPressure {
         logs.add(replica.flushableBytes());
       }
     }
-    long excessBytes = usedBytes() - budgetBytes / 8 * 3;
+    long excessBytes = unflushedBytes() - budgetBytes / 8 * 3;
     if (logs.isEmpty() || (excessBytes <= 0 && !isRoomWanted())) {
       flushAboveBytes = AppendReply.NO_PRESSURE;
     } else if (isRoomWanted() || isHigh()) {
       flushAboveBytes = (int) (writtenBytes / logs.size()) - 1;
     } else {
-      flushAboveBytes = shortestOfLongest((double) excessBytes / usedBytes() * writtenBytes) - 1;
+      flushAboveBytes =
+          shortestOfLongest((double) excessBytes / unflushedBytes() * writtenBytes) - 1;
     }
     wantTicks = Math.max(0, wantTicks - 1);
   }
@@ -78,7 +82,11 @@ public final class MemoryPressure {
   }
 
   public Room room() {
-    return new Room(replicas.memoryBytes(), budgetBytes);
+    return new Room(usedBytes(), budgetBytes, maySwap && usedBytes() > swapAboveBytes);
+  }
+
+  void setMaySwap(boolean may) {
+    maySwap = may;
   }
 
   public int flushAboveBytes() {
@@ -87,6 +95,11 @@ public final class MemoryPressure {
 
   public long usedBytes() {
     return replicas.memoryBytes();
+  }
+
+  /** Flushes go by this, so swapping puts none off. */
+  private long unflushedBytes() {
+    return usedBytes() + replicas.swappedBytes();
   }
 
   /** What only a burst or an outage needs. The store has the use of it meanwhile. */
@@ -100,13 +113,21 @@ public final class MemoryPressure {
 
   /** Whether flushes are falling behind. */
   public boolean isHigh() {
-    return replicas.memoryBytes() > budgetBytes / 8 * 5;
+    return unflushedBytes() > budgetBytes / 8 * 5;
   }
 
-  /** Whether writes would be refused, unless flushes begin now. */
+  /** Whether unflushed writes would outgrow the memory, unless flushes begin now. */
   public boolean isNearlyFull() {
-    long leadBytes = Math.clamp(FLUSH_LEAD_BYTES, budgetBytes / 8, budgetBytes / 8 * 3);
-    return replicas.memoryBytes() > budgetBytes - leadBytes;
+    return unflushedBytes() > nearlyFullBytes();
+  }
+
+  /** Whether they would then be refused, since they are not being swapped out. */
+  public boolean isNearlyOutOfRoom() {
+    return usedBytes() > nearlyFullBytes() && !maySwap;
+  }
+
+  private long nearlyFullBytes() {
+    return budgetBytes - Math.clamp(FLUSH_LEAD_BYTES, budgetBytes / 8, budgetBytes / 8 * 3);
   }
 
   public boolean isFull() {

@@ -6,8 +6,8 @@ import keystone.wire.storage.Prepare;
 /**
  * How a storage node paces and bounds its own work. No value here affects an answer.
  *
- * @param unflushedBytes the memory for logs and the changes in them. Flushes start at half of it,
- *     and writes are refused once it is full
+ * @param unflushedBytes the memory for logs and the changes in them. Flushes start at three eighths
+ *     of it, and writes are refused once it is full
  * @param partitionLogBytes a partition whose log passes this is flushed whatever the memory, and at
  *     four times this it refuses writes
  * @param walFileBytes the size of each file of the write-ahead log
@@ -24,8 +24,9 @@ public record NodeSettings(
     Duration inquireAfter,
     Duration abortAfter,
     Duration deletionGrace,
-    HistorySettings history) {
-  /** Without history. */
+    HistorySettings history,
+    SwapSettings swap) {
+  /** Without history or swapping. */
   public NodeSettings(
       long unflushedBytes,
       int partitionLogBytes,
@@ -42,10 +43,20 @@ public record NodeSettings(
         inquireAfter,
         abortAfter,
         deletionGrace,
-        HistorySettings.NONE);
+        HistorySettings.NONE,
+        SwapSettings.NONE);
   }
 
   public NodeSettings with(HistorySettings other) {
+    return with(other, swap);
+  }
+
+  /** Swapping begins at half of the memory for unflushed writes, soon after flushes should have. */
+  public NodeSettings withSwap(long mostBytes) {
+    return with(history, new SwapSettings(unflushedBytes / 2, mostBytes, partitionLogBytes));
+  }
+
+  public NodeSettings with(HistorySettings otherHistory, SwapSettings otherSwap) {
     return new NodeSettings(
         unflushedBytes,
         partitionLogBytes,
@@ -54,7 +65,8 @@ public record NodeSettings(
         inquireAfter,
         abortAfter,
         deletionGrace,
-        other);
+        otherHistory,
+        otherSwap);
   }
 
   /** How long a lease on the bucket lasts (B2). */

@@ -24,6 +24,7 @@ public final class Replica {
   private long imageFile;
   // These repeat what the copy knows, so that a tick touches only this object for each partition.
   private long memoryBytes;
+  private long swappedBytes;
   private int logBytes;
   private int flushableBytes;
   private boolean hasUninstalled;
@@ -76,6 +77,10 @@ public final class Replica {
   /** As {@link Copy#memoryBytes}, or 0. */
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  public boolean isSwapped() {
+    return swappedBytes > 0;
   }
 
   /** Whether it has a copy with a manifest that is not yet in effect. */
@@ -222,10 +227,12 @@ public final class Replica {
     served = copy == null ? null : new Served(serial, copy.data());
   }
 
-  private void account() {
+  void account() {
     long now = copy == null ? 0 : copy.memoryBytes();
-    node.addMemory(now - memoryBytes);
+    long swappedNow = copy == null ? 0 : copy.swappedBytes();
+    node.addBytes(now - memoryBytes, swappedNow - swappedBytes);
     memoryBytes = now;
+    swappedBytes = swappedNow;
     logBytes = copy == null ? 0 : copy.log().sizeBytes();
     flushableBytes = copy == null ? 0 : copy.flushableBytes();
     hasUninstalled = copy != null && !copy.uninstalled().isEmpty();

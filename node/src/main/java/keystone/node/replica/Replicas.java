@@ -19,15 +19,24 @@ public final class Replicas {
   private volatile long process;
   private @Nullable List<Replica> holding;
   private long memoryBytes;
+  private long swappedBytes;
   private long manifestChanges;
   private Consumer<Replica> installer = _ -> {};
 
-  /** Replays what the write-ahead log held. */
-  public Replicas(LogEntries entries, Store store, LogEntries.Replay recovered) {
+  public Replicas(LogEntries entries, Store store) {
     this.entries = entries;
     this.store = store;
+  }
+
+  /** Replays what the write-ahead log held, and runs a task after each copy. */
+  public void restore(LogEntries.Replay recovered, Runnable afterEach) {
     setCount(recovered.partitionCount());
-    recovered.copies().forEach((partition, saved) -> slots[partition].restore(saved));
+    recovered
+        .copies()
+        .forEach((partition, saved) -> {
+          slots[partition].restore(saved);
+          afterEach.run();
+        });
   }
 
   /** Makes the slots, once the number of partitions is known. It never changes afterwards. */
@@ -84,9 +93,13 @@ public final class Replicas {
         .orElse(0);
   }
 
-  /** What logs and unflushed changes take. */
+  /** What logs and unflushed changes take of the heap. */
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  public long swappedBytes() {
+    return swappedBytes;
   }
 
   /** It rises whenever any copy has another latest manifest. */
@@ -120,7 +133,8 @@ public final class Replicas {
     manifestChanged();
   }
 
-  void addMemory(long bytes) {
-    memoryBytes += bytes;
+  void addBytes(long onHeap, long swapped) {
+    memoryBytes += onHeap;
+    swappedBytes += swapped;
   }
 }

@@ -13,6 +13,7 @@ import keystone.node.primary.SnapshotFloor;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
+import keystone.wire.storage.Room;
 
 /**
  * Switches each replica to a new manifest once it is replicated (F2) and its segments are warm, and
@@ -96,9 +97,12 @@ public final class Installer {
       return;
     }
     Primary primary = primaries.get(replica.partition());
+    // What a flush leaves of a swapped copy comes back to the heap, so such copies take turns.
+    Room room = node.pressure().room();
+    boolean awaitsRoom = replica.isSwapped() && room.isFull() && room.swapping();
     boolean ready =
-        started.done
-            || node.pressure().isNearlyFull()
+        (started.done && !awaitsRoom)
+            || node.pressure().isNearlyOutOfRoom()
             || node.loop().nowNanos() - started.startNanos > maxWarmingNanos;
     if (!ready || (primary != null && primary.joinerNeeds(started.manifest.index()))) {
       return;

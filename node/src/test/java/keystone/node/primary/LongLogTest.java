@@ -83,7 +83,8 @@ final class LongLogTest {
     LogEntries.Replay saved = new LogEntries.Replay();
     wal = new WriteAheadLog(process, disk, process, 4096, WalRecovery.replay(disk, saved), _ -> {});
     Store store = new Store(new MemoryBlobStore(Runnable::run), StoreSettings.defaults(), process);
-    Replicas replicas = new Replicas(new LogEntries(wal), store, saved);
+    Replicas replicas = new Replicas(new LogEntries(wal), store);
+    replicas.restore(saved, () -> {});
     replicas.setCount(1);
     replica = replicas.get(0);
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import keystone.directory.client.NodeIdentity;
 import keystone.runtime.Checked;
 import keystone.runtime.Disk;
+import keystone.runtime.SwapSpace;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -214,6 +215,11 @@ final class LogFolderTest {
 
     boolean hasCrashed() {
       return stepsLeft < 0;
+    }
+
+    @Override
+    public SwapSpace newSwapSpace() {
+      return disk.newSwapSpace();
     }
 
     @Override

@@ -17,19 +17,27 @@ class FullRoomTest {
   private static final int WRITES_PER_SECOND = 200;
   private static final int CONNECTIONS = 800;
 
-  private final CalmCluster calm;
+  private static final NodeSettings SMALL = NodeSettings.withMemory(256 << 10);
+
+  private final int seed;
+  private CalmCluster calm;
   private int waiting;
   private int committed;
 
   FullRoomTest(int seed) {
-    calm = new CalmCluster(seed, NodeSettings.withMemory(256 << 10));
+    this.seed = seed;
+    calm = new CalmCluster(seed, SMALL);
   }
 
   @Test
   void writesRecoverAsSoonAsTheBlobStoreDoes() {
+    assertWritesAreRefusedAfter(3);
+  }
+
+  private void assertWritesAreRefusedAfter(int outageSeconds) {
     assertThat(offerFor(3)).isGreaterThan(3 * WRITES_PER_SECOND * 9 / 10);
     calm.cluster.setBlobErrorRate(1);
-    offerFor(3);
+    offerFor(outageSeconds);
     assertThat(offerFor(1)).isZero();
     assertThat(waiting).as("connections that refused writers hold").isLessThan(20);
     calm.cluster.setBlobErrorRate(0);
@@ -37,6 +45,31 @@ class FullRoomTest {
 
     assertThat(waiting).isLessThan(20);
     assertThat(offerFor(3)).isGreaterThan(3 * WRITES_PER_SECOND * 9 / 10);
+    assertAllCommittedAreThere();
+  }
+
+  @Test
+  void nodesThatSwapRideOutAnOutageOfManyTimesTheirMemory() {
+    calm = new CalmCluster(seed, SMALL.withSwap(64 << 20));
+    offerFor(2);
+    calm.cluster.setBlobErrorRate(1);
+    assertThat(offerFor(20)).isGreaterThan(20 * WRITES_PER_SECOND - 20);
+    assertAllCommittedAreThere();
+    assertThat(committed).isEqualTo(22 * WRITES_PER_SECOND);
+
+    calm.cluster.setBlobErrorRate(0);
+    offerFor(5);
+    assertAllCommittedAreThere();
+    assertThat(committed).isEqualTo(27 * WRITES_PER_SECOND);
+  }
+
+  @Test
+  void andRefuseAtOnceWhenTheirSwapSpaceIsFull() {
+    calm = new CalmCluster(seed, SMALL.withSwap(64 << 10));
+    assertWritesAreRefusedAfter(5);
+  }
+
+  private void assertAllCommittedAreThere() {
     calm.simulation.runFor(Duration.ofSeconds(2));
     assertThat(calm.run(1, "MATCH ()-[n:NEXT]->() RETURN count(n)"))
         .isEqualTo("[" + committed + "]");

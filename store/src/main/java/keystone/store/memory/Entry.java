@@ -66,26 +66,48 @@ public final class Entry {
   private byte[] arena = NO_ARENA;
   private int at;
 
+  // If the table has swapped entries out: its own arena, and what offsets exceed places in that by.
+  private @Nullable SwappedEntries swapped;
+  private byte[] tableArena = NO_ARENA;
+  private int tableBase;
+
+  /** What the offset exceeds {@link #at} by. A swapped entry is seen in an arena of its own. */
+  private int base;
+
   /** The bit that stands for a token in a patch's mask. */
   public static int maskOf(int token) {
     return 1 << (token & 31);
   }
 
-  Entry in(byte[] newArena, int offset) {
+  Entry in(byte[] newArena, int newBase, @Nullable SwappedEntries older, int offset) {
     arena = newArena;
-    at = offset;
-    return this;
+    base = newBase;
+    swapped = older;
+    if (older != null) {
+      tableArena = newArena;
+      tableBase = newBase;
+    }
+    return moveTo(offset);
   }
 
   /** Moves to another entry of the same table. */
   public Entry moveTo(int offset) {
-    at = offset;
+    if (swapped == null || offset == NONE) {
+      base = 0;
+    } else if (offset - tableBase >= MemoryTable.FIRST_OFFSET) {
+      arena = tableArena;
+      base = tableBase;
+    } else {
+      arena = swapped.copyOf(offset);
+      base = offset - MemoryTable.FIRST_OFFSET;
+    }
+    at = offset - base;
     return this;
   }
 
   /** Moves to the next older entry of the chain. */
   public void moveBack() {
-    at = Bits.getInt(arena, at + PREVIOUS);
+    moveTo(Bits.getInt(arena, at + PREVIOUS));
   }
 
   /** Whether the view is on an entry, not past the end of a chain. */
@@ -94,7 +116,7 @@ public final class Entry {
   }
 
   public int offset() {
-    return at;
+    return at + base;
   }
 
   public int kind() {
@@ -220,6 +242,10 @@ public final class Entry {
     Bits.setLong(arena, at + VERSION, version);
     VarHandle.releaseFence();
     arena[at] = state;
+  }
+
+  void appendTo(MemoryTable target) {
+    target.append(arena, at, size());
   }
 
   private boolean hasText() {

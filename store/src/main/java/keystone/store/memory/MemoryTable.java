@@ -1,6 +1,7 @@
 package keystone.store.memory;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -8,8 +9,11 @@ import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.Consumer;
 import keystone.model.Direction;
 import keystone.model.VertexHash;
+import keystone.runtime.SwapOut;
+import keystone.runtime.SwapSpace;
 import keystone.store.column.Bits;
 import keystone.store.segment.ListTag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only table of {@link Entry entries}, for one writer and any number of readers, which
@@ -21,6 +25,9 @@ import keystone.store.segment.ListTag;
  *
  * <p>A reader may be left with an arena that the writer has outgrown, and so see an entry as
  * pending after it has been decided. That is safe: it reports the transaction, and is told.
+ *
+ * <p>Its oldest entries may be {@linkplain SwappedEntries swapped out}. That gives a new table, in
+ * which every entry has the same offset, and the arena and the hash table have only the later ones.
  */
 public final class MemoryTable {
   /** Where the first entry is. */
@@ -53,6 +60,11 @@ public final class MemoryTable {
   /** A flush's upload and manifest count as this many more entries. */
   private static final long FLUSH_OVERHEAD_ENTRIES = 16_384;
 
+  private final @Nullable SwappedEntries swapped;
+
+  /** How many bytes are swapped out, and so what an offset exceeds its place in the arena by. */
+  private final int base;
+
   // A slot is a chain's 32-bit name above its newest entry's offset, or 0.
   private volatile long[] slots = NO_SLOTS;
   private volatile byte[] arena = NO_ARENA;
@@ -69,6 +81,30 @@ public final class MemoryTable {
   private int entryCount;
   private boolean hasLongChain;
 
+  public MemoryTable() {
+    swapped = null;
+    base = 0;
+  }
+
+  /** Carries on from a table whose entries before an offset have been swapped out. */
+  private MemoryTable(MemoryTable old, SwappedEntries swapped, int from) {
+    this.swapped = swapped;
+    base = from - FIRST_OFFSET;
+    end = old.end;
+    arena = Arrays.copyOfRange(old.arena, base - old.base, end - old.base + Bits.PADDING_BYTES);
+    long[] kept = Arrays.stream(old.slots).filter(slot -> (int) slot >= from).toArray();
+    chains = kept.length;
+    slots = hashed(kept, Integer.highestOneBit(4 * chains + 1));
+    rowOffsets = old.rowOffsets;
+    rowCount = old.rowCount;
+    rowChanges = old.rowChanges;
+    walkedEntries = old.walkedEntries;
+    tombstoneCount = old.tombstoneCount;
+    hasVertexDeletes = old.hasVertexDeletes;
+    entryCount = old.entryCount;
+    hasLongChain = old.hasLongChain;
+  }
+
   public static int rowChain(long vertexHash) {
     return chain(vertexHash, ROW_CHAIN);
   }
@@ -83,12 +119,12 @@ public final class MemoryTable {
 
   /** Moves the view to a chain's newest entry, or past the end if it has none. Any thread. */
   public Entry newest(int chain, Entry view) {
-    int offset = newestOffset(chain);
+    int offset = orSwapped(newestOffset(chain), chain);
     // The arena is read after the slot, so it is at least as new.
-    return offset == Entry.NONE ? view.moveTo(Entry.NONE) : view.in(arena, offset);
+    return offset == Entry.NONE ? view.moveTo(Entry.NONE) : place(view, offset);
   }
 
-  /** Where a chain's newest entry is, or {@link Entry#NONE}. Any thread. */
+  /** Where a chain's newest entry is on the heap, or {@link Entry#NONE}. Any thread. */
   public int newestOffset(int chain) {
     long[] table = slots;
     int mask = table.length - 1;
@@ -100,9 +136,10 @@ public final class MemoryTable {
     }
   }
 
-  /** Where the entry before one on its chain is, or {@link Entry#NONE}. Any thread. */
+  /** Where the entry before one on its chain is on the heap, or {@link Entry#NONE}. Any thread. */
   public int olderOffset(int offset) {
-    return Bits.getInt(arena, offset + Entry.PREVIOUS);
+    int older = Bits.getInt(arena, offset - base + Entry.PREVIOUS);
+    return older < FIRST_OFFSET + base ? Entry.NONE : older;
   }
 
   /** Loads the slot that a search for a chain tries first, so that it is cached by then. */
@@ -114,13 +151,14 @@ public final class MemoryTable {
   /** Loads an entry, so that it is cached by the time it is read. */
   public int touchEntry(int offset) {
     byte[] bytes = arena;
-    return bytes[offset] + bytes[offset + Entry.HEADER_BYTES + Bits.PADDING_BYTES - 1];
+    return bytes[offset - base]
+        + bytes[offset - base + Entry.HEADER_BYTES + Bits.PADDING_BYTES - 1];
   }
 
   /** Loads the last entries, which the next append or outcome is likely to touch. */
   public int touchTail() {
     byte[] bytes = arena;
-    int at = Math.min(end, bytes.length - 1);
+    int at = Math.min(end - base, bytes.length - 1);
     return at < 0 ? 0 : bytes[at] + bytes[Math.max(0, at - 64)] + slots.length;
   }
 
@@ -131,7 +169,7 @@ public final class MemoryTable {
 
   /** As {@link #forEach}, between two values that {@link #end} has had. */
   public void forEachBetween(int from, int limit, Consumer<Entry> visitor) {
-    Entry entry = new Entry().in(arena, from);
+    Entry entry = place(new Entry(), from);
     while (entry.offset() < limit) {
       visitor.accept(entry);
       entry.moveTo(entry.offset() + entry.size());
@@ -157,7 +195,7 @@ public final class MemoryTable {
 
   /** As {@link #forEach}, for the entries at a range of these offsets. */
   public void forEachAt(int[] offsets, int from, int to, Consumer<Entry> visitor) {
-    Entry entry = new Entry().in(arena, Entry.NONE);
+    Entry entry = place(new Entry(), Entry.NONE);
     for (int i = from; i < to; i++) {
       visitor.accept(entry.moveTo(offsets[i]));
     }
@@ -182,6 +220,42 @@ public final class MemoryTable {
     return end == FIRST_OFFSET ? 0 : arena.length + (long) slots.length * Long.BYTES;
   }
 
+  public int swappedBytes() {
+    return base;
+  }
+
+  /**
+   * Plans to swap out the entries before a value of {@link #end}, which are all decided.
+   *
+   * @param successor is given the table that takes this one's place
+   */
+  public SwapOut swapOut(int to, Consumer<MemoryTable> successor) {
+    byte[] bytes = arena;
+    return new SwapOut() {
+      private @Nullable SwappedEntries written;
+
+      @Override
+      public long sizeBytes() {
+        return (long) to - FIRST_OFFSET - base;
+      }
+
+      @Override
+      public void write(SwapSpace space) throws IOException {
+        if (sizeBytes() > 0) {
+          written = swapped == null ? new SwappedEntries() : swapped;
+          written.append(space, bytes, base, to);
+        }
+      }
+
+      @Override
+      public void finish() {
+        if (written != null) {
+          successor.accept(new MemoryTable(MemoryTable.this, written, to));
+        }
+      }
+    };
+  }
+
   /** Commits the entries between two values of {@link #end}. */
   public void commit(int from, int to, long version) {
     decide(from, to, Entry.COMMITTED, version);
@@ -195,10 +269,11 @@ public final class MemoryTable {
    * Copies the entries in a range that are pending, or committed above a version, to another table.
    */
   public void copyAbove(long version, int from, int to, MemoryTable target) {
-    Entry entry = new Entry().in(arena, Math.max(from, FIRST_OFFSET));
+    int first = swapped == null ? FIRST_OFFSET : swapped.endThrough(version);
+    Entry entry = place(new Entry(), Math.max(from, first));
     for (; entry.offset() < to; entry.moveTo(entry.offset() + entry.size())) {
       if (outlives(entry, version)) {
-        target.append(arena, entry.offset(), entry.size());
+        entry.appendTo(target);
       }
     }
   }
@@ -232,13 +307,14 @@ public final class MemoryTable {
   void append(byte[] source, int start, int size) {
     int offset = end;
     byte[] bytes = arena;
-    int needed = Math.addExact(offset, size + Bits.PADDING_BYTES);
+    int at = offset - base;
+    int needed = Math.addExact(at, size + Bits.PADDING_BYTES);
     if (needed > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(512, Math.max(needed, needed + (needed >> 2))));
       arena = bytes;
     }
-    System.arraycopy(source, start, bytes, offset, size);
-    Entry entry = new Entry().in(bytes, offset);
+    System.arraycopy(source, start, bytes, at, size);
+    Entry entry = place(new Entry(), offset);
     if (entry.isRow()) {
       boolean replaces = entry.kind() == Entry.PUT || entry.kind() == Entry.DELETE;
       long before = rowChanges;
@@ -255,20 +331,31 @@ public final class MemoryTable {
     tombstoneCount +=
         entry.kind() == Entry.DELETE || (entry.isEdge() && entry.kind() != Entry.ADD_EDGE) ? 1 : 0;
     if ((chains + 1) * 2 > slots.length) {
-      growSlots();
+      long[] full = slots;
+      slots = hashed(full, Math.max(16, full.length * 2));
     }
     int chain = chainOf(entry);
 
     long[] table = slots;
     int index = indexOf(table, chain);
     chains += table[index] == 0 ? 1 : 0;
-    Bits.setInt(bytes, offset + Entry.PREVIOUS, (int) table[index]);
+    Bits.setInt(bytes, at + Entry.PREVIOUS, orSwapped((int) table[index], chain));
     SLOT.setRelease(table, index, (long) chain << 32 | offset);
     // A release store: a full fence would wait for every cache miss of this append.
     END.lazySet(this, offset + size);
     if (++entryCount % MEASURED_ONE_IN == 0 && !hasLongChain) {
       hasLongChain = isLong(entry);
     }
+  }
+
+  private Entry place(Entry view, int offset) {
+    return view.in(arena, base, swapped, offset);
+  }
+
+  private int orSwapped(int newestOnHeap, int chain) {
+    return swapped == null || newestOnHeap != Entry.NONE
+        ? newestOnHeap
+        : swapped.newestBefore(chain, FIRST_OFFSET + base);
   }
 
   private static boolean isLong(Entry newest) {
@@ -279,20 +366,20 @@ public final class MemoryTable {
   }
 
   private void decide(int from, int to, byte state, long version) {
-    Entry entry = new Entry().in(arena, from);
+    Entry entry = place(new Entry(), from);
     for (; entry.offset() < to; entry.moveTo(entry.offset() + entry.size())) {
       entry.decide(state, version);
     }
   }
 
-  private void growSlots() {
-    long[] larger = new long[Math.max(16, slots.length * 2)];
+  private static long[] hashed(long[] slots, int capacity) {
+    long[] table = new long[capacity];
     for (long slot : slots) {
       if (slot != 0) {
-        larger[indexOf(larger, (int) (slot >>> 32))] = slot;
+        table[indexOf(table, (int) (slot >>> 32))] = slot;
       }
     }
-    slots = larger;
+    return table;
   }
 
   private static boolean outlives(Entry entry, long version) {

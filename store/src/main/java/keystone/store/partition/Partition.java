@@ -8,6 +8,7 @@ import keystone.model.TransactionId;
 import keystone.model.VertexHash;
 import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
+import keystone.runtime.SwapOut;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.Span;
@@ -162,6 +163,18 @@ public final class Partition implements AutoCloseable {
   /** What the changes above the snapshot take. */
   public long memoryBytes() {
     return view.memory().memoryBytes();
+  }
+
+  /** Plans to swap out the changes before the oldest that is pending (F8). */
+  public SwapOut swapOut() {
+    MemoryTable memory = view.memory();
+    return memory.swapOut(
+        oldestPending == null ? memory.end() : oldestPending.from,
+        successor -> {
+          if (memory.equals(view.memory())) {
+            publish(successor, view.layers(), view.imports());
+          }
+        });
   }
 
   /**

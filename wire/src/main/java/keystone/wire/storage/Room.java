@@ -5,10 +5,12 @@ import keystone.model.io.ByteWriter;
 
 /**
  * A node's memory for unflushed writes. What is free is its credit: primaries log no more for it.
+ *
+ * @param swapping it is making room on its own disk, and needs no flush for that
  */
-public record Room(long usedBytes, long totalBytes) {
+public record Room(long usedBytes, long totalBytes, boolean swapping) {
   /** That of a node that has not said. */
-  public static final Room UNKNOWN = new Room(0, Long.MAX_VALUE >> 8);
+  public static final Room UNKNOWN = new Room(0, Long.MAX_VALUE >> 8, false);
 
   /** A change is held twice in the log's count, and once in the memory table under a header. */
   private static final int COPIES_OF_A_BYTE = 3;
@@ -21,7 +23,7 @@ public record Room(long usedBytes, long totalBytes) {
   }
 
   static Room read(ByteReader in) {
-    return new Room(in.readVarLong(), in.readVarLong());
+    return new Room(in.readVarLong(), in.readVarLong(), in.readBoolean());
   }
 
   /** Negative if the bound, which is soft, has been passed. */
@@ -36,5 +38,6 @@ public record Room(long usedBytes, long totalBytes) {
   void write(ByteWriter out) {
     out.writeVarLong(usedBytes);
     out.writeVarLong(totalBytes);
+    out.writeBoolean(swapping);
   }
 }
