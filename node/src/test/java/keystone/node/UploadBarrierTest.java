@@ -1,7 +1,6 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -12,13 +11,12 @@ import keystone.blob.Endpoint;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.lease.Barriers;
-import keystone.simkit.SimProcess;
+import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.BarrierReply;
 import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.Placement;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -174,7 +172,7 @@ final class UploadBarrierTest {
 
   @Test
   void aStoreThatTakesElevenSecondsForEachUploadIsFlushedTo() {
-    slowUploadsDown();
+    slowUploadsDown(cluster);
     two.fillLog(two.first);
     two.fillLog(two.other);
     cluster.runFor(60_000);
@@ -182,20 +180,23 @@ final class UploadBarrierTest {
     assertThat(two.neededObjects()).hasSize(2);
   }
 
-  /** A proxy waits 20 s for room, which one such upload would leave time for. */
+  /** A flush takes its own upload and then a barrier's, in which the memory fills many times. */
   @Test
-  @Tag("known-issue")
-  void andItsFlushesMakeRoomBeforeAWriteIsRefused() {
-    slowUploadsDown();
-    two.fillLog(two.first);
-    SimProcess clock = cluster.machines.getFirst().process;
-    long startNanos = clock.nowNanos();
-    two.fillLog(two.first);
-    long waitedSeconds = TimeUnit.NANOSECONDS.toSeconds(clock.nowNanos() - startNanos);
+  void andNoWriteWaitsForItsFlushes() {
+    SimCluster small =
+        new SimCluster(1, 3, 4, NodeSettings.withMemory(256 << 10).withSwap(64 << 20));
+    slowUploadsDown(small);
+    Ledger ledger = new Ledger(small);
 
-    assertThat(waitedSeconds).isBetween(11L, 40L);
-    assumeTrue(
-        waitedSeconds < 20, "Known issue: a flush takes its own upload and then a barrier's");
+    for (int second = 0; second < 30; second++) {
+      long startNanos = small.simulation.nowNanos();
+      ledger.write(100);
+      assertThat(small.simulation.nowNanos() - startNanos).isLessThan(TimeUnit.SECONDS.toNanos(2));
+      small.runFor(1_000);
+    }
+
+    assertThat(small.objects()).isNotEmpty();
+    ledger.checkAll();
   }
 
   @Test
@@ -226,7 +227,7 @@ final class UploadBarrierTest {
   }
 
   /** Each then takes 11 s. */
-  private void slowUploadsDown() {
+  private static void slowUploadsDown(SimCluster cluster) {
     for (SimCluster.Machine machine : cluster.machines) {
       machine.blobLayers =
           (store, process) ->

@@ -36,8 +36,8 @@ public final class Backups {
     if (append.process() != node.replicas().process()) {
       return;
     }
-    if (append.wantsRoom()) {
-      node.pressure().wantRoom();
+    if (append.wantedBytes() > 0) {
+      node.pressure().wantRoom(append.wantedBytes());
     }
     prefetch(append.entries());
     List<AppendReply.Entry> replies = new ArrayList<>(append.entries().size());

@@ -48,7 +48,7 @@ final class PeerNode {
   private boolean timedSincePoll;
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private Room room = Room.UNKNOWN;
-  private boolean roomWanted;
+  private long wantedBytes;
 
   private record Turn(Primary primary, Follower follower) {}
 
@@ -101,8 +101,8 @@ final class PeerNode {
   }
 
   /** Has the next batch ask the node to flush, and so draws a fresh answer about its room. */
-  void wantRoom() {
-    roomWanted = true;
+  void wantRoom(long bytes) {
+    wantedBytes = Math.max(wantedBytes, bytes);
   }
 
   /** Whether it has long owed an answer, and given none. */
@@ -166,7 +166,7 @@ final class PeerNode {
       probeWanted = true;
     }
     boolean timed = probeWanted && !timedSincePoll;
-    boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || roomWanted;
+    boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || wantedBytes > 0;
     urgent |= timed;
     wanted |= timed || pressed || health.owesAnswer();
     probeWanted = false;
@@ -199,7 +199,7 @@ final class PeerNode {
         bytes += entry.length();
       }
     }
-    Append append = new Append(process, ++lastNumber, urgent, roomWanted, batch);
+    Append append = new Append(process, ++lastNumber, urgent, wantedBytes, batch);
     if (urgent || wanted) {
       link.send(append);
     } else {
@@ -215,7 +215,7 @@ final class PeerNode {
       pollsSinceFirstBatch = Math.max(0, pollsSinceFirstBatch);
     }
     batch.clear();
-    roomWanted = false;
+    wantedBytes = 0;
     wanted = false;
   }
 }

@@ -218,18 +218,18 @@ public final class Primary {
     Room least = node.pressure().room();
     for (int i = 0; i < backups.size(); i++) {
       PeerNode peer = node.peers().holding(backups.get(i).id());
-      least = peer != null && peer.room().freeBytes() < least.freeBytes() ? peer.room() : least;
+      least = peer == null ? least : least.orTighter(peer.room());
     }
     return least;
   }
 
   /** A prepare has found too little room, so every replica's node is to make some. */
-  void wantRoom() {
-    node.pressure().wantRoom();
+  void wantRoom(long bytes) {
+    node.pressure().wantRoom(bytes);
     for (Follower backup : backups) {
       PeerNode peer = node.peers().holding(backup.id());
       if (peer != null) {
-        peer.wantRoom();
+        peer.wantRoom(bytes);
       }
     }
   }

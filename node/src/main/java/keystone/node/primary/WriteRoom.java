@@ -20,10 +20,16 @@ import keystone.wire.storage.Room;
  * <p>A slow transaction holds flushes back, so quick writes would have filled their team's share
  * whenever it came to prepare. While it runs, and the team is short of room, they may take only
  * three quarters of what all other writes are not using. So neither kind can shut the other out.
+ *
+ * <p>Smaller writes would likewise take whatever a flush frees before a large one fits. While it
+ * waits, heavy writers' are let in only if their kind is not what keeps it out.
  */
 final class WriteRoom {
   /** A team may hold this many times what it leaves free. */
   private static final int HELD_PER_FREE = 7;
+
+  /** A team stands back for nobody if the room would hold this many like it. */
+  private static final int LIGHT_TEAMS = 16;
 
   /** No less, or a log would refuse writes before it is long enough to be flushed past one (F1). */
   private static final int QUICK_HELD_PER_FREE = 3;
@@ -41,6 +47,7 @@ final class WriteRoom {
 
   private final Map<TransactionId, Reservation> reservations = new HashMap<>();
   private double allHeldBytes;
+  private double allQuickBytes;
   private long ticks;
   private boolean flushesStalled;
 
@@ -61,6 +68,19 @@ final class WriteRoom {
         shortUntilTick = ticks + SHORTAGE_TICKS;
       }
       return fits;
+    }
+
+    boolean keepsOutAwaited(Pace pace, Room room, int replicas) {
+      boolean slow = pace == Pace.SLOW;
+      double kindHolds =
+          Math.min((double) room.usedBytes(), replicas * (slow ? heldBytes : quickBytes));
+      double othersHold = slow ? 0 : replicas * (allHeldBytes - allQuickBytes);
+      long lightBytes = room.totalBytes() / LIGHT_TEAMS;
+      // With a margin, or the last write to be let in would keep it out.
+      long awaited = Math.min(room.awaitedBytes(), room.totalBytes() / 4 * 3) + lightBytes;
+      return kindHolds > (double) lightBytes
+          && kindHolds + (double) awaited
+              > HELD_PER_FREE * (othersHold + (double) (room.freeBytes() - awaited));
     }
   }
 
@@ -98,7 +118,11 @@ final class WriteRoom {
       // This node also backs up about as much of the team's as it leads, for each other replica.
       long held = Math.min(room.usedBytes(), (long) (replicas * usage.heldBytes));
       long wanted = own != null || part.isWhole() ? bytes : neededBytes + reservedBytes();
-      fits = usage.tryFit(pace, held + wanted, room.freeBytes() - wanted);
+      fits =
+          usage.tryFit(pace, held + wanted, room.freeBytes() - wanted)
+              && (own != null
+                  || neededBytes >= room.awaitedBytes()
+                  || !usage.keepsOutAwaited(pace, room, replicas));
     }
     if (fits && !part.isWhole()) {
       reservations.put(prepare.id(), new Reservation(neededBytes, overdraws, ticks));
@@ -127,6 +151,7 @@ final class WriteRoom {
     usage.heldBytes += (double) bytes;
     usage.quickBytes += pace == Pace.SLOW ? 0 : (double) bytes;
     allHeldBytes += (double) bytes;
+    allQuickBytes += pace == Pace.SLOW ? 0 : (double) bytes;
   }
 
   /** The transaction has an outcome, so it will send no more. */
@@ -152,6 +177,7 @@ final class WriteRoom {
         usage.quickBytes *= kept;
       }
       allHeldBytes = (double) ledBytes;
+      allQuickBytes *= kept;
     }
     usages.values().removeIf(usage -> usage.heldBytes < 1 && usage.shortUntilTick <= ticks);
   }

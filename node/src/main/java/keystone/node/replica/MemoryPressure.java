@@ -23,6 +23,9 @@ public final class MemoryPressure {
   /** A wish for room lasts for this many updates, which is longer than a proxy's pause. */
   private static final int WANT_TICKS = 3;
 
+  /** Its size is kept for longer, since a large write takes several round trips to ask again. */
+  private static final int AWAITED_TICKS = 3 * WANT_TICKS;
+
   private final Replicas replicas;
   private final long budgetBytes;
   private final long swapAboveBytes;
@@ -30,6 +33,8 @@ public final class MemoryPressure {
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private long logBytes;
   private int wantTicks;
+  private long awaitedBytes;
+  private int awaitedTicks;
   private boolean maySwap;
 
   public MemoryPressure(Replicas replicas, NodeSettings settings) {
@@ -60,6 +65,8 @@ public final class MemoryPressure {
           shortestOfLongest((double) excessBytes / unflushedBytes() * writtenBytes) - 1;
     }
     wantTicks = Math.max(0, wantTicks - 1);
+    awaitedTicks = Math.max(0, awaitedTicks - 1);
+    awaitedBytes = awaitedTicks > 0 ? awaitedBytes : 0;
   }
 
   /** Logs that are being flushed are still the longest, so they are not asked for twice. */
@@ -73,8 +80,12 @@ public final class MemoryPressure {
   }
 
   /** Has partitions flushed however little is used, since a large transaction waits for room. */
-  public void wantRoom() {
+  public void wantRoom(long bytes) {
     wantTicks = WANT_TICKS;
+    if (bytes >= awaitedBytes) {
+      awaitedBytes = bytes;
+      awaitedTicks = AWAITED_TICKS;
+    }
   }
 
   public boolean isRoomWanted() {
@@ -82,7 +93,11 @@ public final class MemoryPressure {
   }
 
   public Room room() {
-    return new Room(usedBytes(), budgetBytes, maySwap && usedBytes() > swapAboveBytes);
+    return new Room(usedBytes(), budgetBytes, awaitedBytes, maySwap && bytesToSwap() > 0);
+  }
+
+  long bytesToSwap() {
+    return usedBytes() + awaitedBytes - swapAboveBytes;
   }
 
   void setMaySwap(boolean may) {

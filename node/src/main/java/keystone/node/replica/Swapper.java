@@ -115,7 +115,7 @@ public final class Swapper {
 
   /** Enough to get a quarter below the threshold, or nothing if too little could go. */
   private List<Move> plan() {
-    long excessBytes = replicas.memoryBytes() - settings.aboveBytes();
+    long excessBytes = pressure.bytesToSwap();
     long allowedBytes = settings.mostBytes() - replicas.swappedBytes();
     if (excessBytes <= 0 || allowedBytes <= 0) {
       pressure.setMaySwap(allowedBytes > 0 && !failing);

@@ -1,15 +1,12 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,25 +44,19 @@ final class SlowWriteBesideFlushesTest {
     assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[" + (hops + 1) + "]");
   }
 
-  /** This one needs three tenths of the room, and the others never leave so much. */
-  @Test
-  @Tag("known-issue")
-  void alsoWhileSoManyWriteThatThereIsSeldomRoom() {
+  /** These need from three tenths of the room to most of it, which the others must leave. */
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 230_000, 300_000})
+  void alsoWhileSoManyWriteThatThereIsSeldomRoom(int length) {
     CompletableFuture<String> write =
-        startSlowWrite(SLOW + ", a.text = '" + "x".repeat(100_000) + "'");
+        startSlowWrite(SLOW + ", a.text = '" + "x".repeat(length) + "'");
+
     for (int writer = 0; writer < 48; writer++) {
       keepWriting(100 + writer, write);
     }
-    cluster.runUntil(write::isDone);
 
-    if (write.isCompletedExceptionally()) {
-      assertThat(write.exceptionNow())
-          .hasMessageContaining("no room")
-          .isInstanceOfSatisfying(
-              KeystoneException.class, refusal -> assertThat(refusal.code().isRetried()).isTrue());
-      assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[0]");
-    }
-    assumeTrue(!write.isCompletedExceptionally(), "Known issue: quick writes take the room first");
+    cluster.await(write);
+    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[41]");
   }
 
   private void keepWriting(int id, CompletableFuture<?> until) {

@@ -12,10 +12,11 @@ import keystone.wire.Message;
  * @param process the one that every copy id of this message names: {@code ClusterImage.process}
  * @param number rises with each batch, and is echoed, so that the sender can tell a slow peer
  * @param urgent a client is waiting, so the receiver starts a sync; otherwise it may wait for one
- * @param wantsRoom a prepare has lately been refused for lack of room, so the receiver flushes
+ * @param wantedBytes the room that a write has lately been refused, so that the receiver makes it;
+ *     or 0
  */
 public record Append(
-    long process, long number, boolean urgent, boolean wantsRoom, List<Entry> entries)
+    long process, long number, boolean urgent, long wantedBytes, List<Entry> entries)
     implements Message {
   /**
    * One partition's records, which may be none. The epoch names the sender's copy, since an epoch
@@ -68,7 +69,7 @@ public record Append(
         in.readLong(),
         in.readVarLong(),
         in.readBoolean(),
-        in.readBoolean(),
+        in.readVarLong(),
         in.readList(Entry::read));
   }
 
@@ -82,7 +83,7 @@ public record Append(
     out.writeLong(process);
     out.writeVarLong(number);
     out.writeBoolean(urgent);
-    out.writeBoolean(wantsRoom);
+    out.writeVarLong(wantedBytes);
     out.writeList(entries, Entry::write);
   }
 }
