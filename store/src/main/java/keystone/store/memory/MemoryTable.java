@@ -190,7 +190,7 @@ public final class MemoryTable {
 
   /** A view that can move to any entry that there is by now. */
   public Entry newView() {
-    return new Entry().in(arena, Entry.NONE);
+    return place(new Entry(), Entry.NONE);
   }
 
   /** As {@link #forEach}, for the entries at a range of these offsets. */
