@@ -173,7 +173,7 @@ final class SessionTest {
     assertThat(submit(reader, create).error()).isEqualTo(ErrorCode.SCHEMA_RULE_EXISTS);
 
     for (int partition = 0; partition < 4; partition++) {
-      cluster.node("n0").agent.send(new PartitionRequest.IndexBuilt(partition, 1, id));
+      cluster.node("n0").agent.send(new PartitionRequest.IndexBuilt(partition, 1, id, new long[0]));
       cluster.runMillis(1_000);
       assertThat(read(reader).image().catalog().indexes().getFirst().populationPercent())
           .isEqualTo(25 * (partition + 1));

@@ -64,15 +64,6 @@ public final class BloomFilter {
     return words[wordOf(state)] + words[wordOf(next(state))];
   }
 
-  public boolean mayContainAny(long[] hashes) {
-    for (long hash : hashes) {
-      if (mayContain(hash)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   public long sizeBytes() {
     return (long) words.length * Long.BYTES;
   }

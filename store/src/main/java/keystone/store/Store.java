@@ -40,6 +40,8 @@ import keystone.store.job.PurgeSchedule;
 import keystone.store.job.RowSizes;
 import keystone.store.job.Run;
 import keystone.store.job.SurveyJob;
+import keystone.store.locate.LocatorSpace;
+import keystone.store.locate.PartitionValues;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.memory.Conflicts;
@@ -104,6 +106,14 @@ public final class Store {
   /** An empty partition, which the caller closes when it drops or replaces it. */
   public Partition newPartition(int id, int partitionCount) {
     return new Partition(id, partitionCount, tools);
+  }
+
+  public LocatorSpace locatorSpace() {
+    return new LocatorSpace(
+        worker,
+        new PartitionValues(tiers.footers(), shapes),
+        settings.memoryBytes() / 4,
+        tiers::addTenant);
   }
 
   /** A reader for one thread. Any thread may call. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.neo4j.driver.Record;
 import org.neo4j.driver.Session;
 import org.neo4j.driver.Value;
+import org.neo4j.driver.Values;
 import org.neo4j.driver.exceptions.Neo4jException;
 import org.neo4j.driver.summary.Plan;
 
@@ -82,6 +83,7 @@ final class IndexesTest {
   void dropIndexes() {
     CLUSTER.query("DROP INDEX scores IF EXISTS");
     CLUSTER.query("DROP INDEX amounts IF EXISTS");
+    CLUSTER.query("DROP INDEX serials IF EXISTS");
   }
 
   @Test
@@ -134,6 +136,21 @@ final class IndexesTest {
     }
     writer.join();
     compare(4);
+  }
+
+  @Test
+  void importedValuesAreFoundAtOnceAndSoonLocated(@TempDir Path folder) throws IOException {
+    CLUSTER.query("CREATE CONSTRAINT FOR (t:Till) REQUIRE t.id IS UNIQUE");
+    CLUSTER.query("CREATE INDEX serials FOR (t:Till) ON (t.serial)");
+    CLUSTER.query("CALL db.awaitIndexes()");
+    String lookup = "MATCH (t:Till {serial: 's7'}) RETURN t.id";
+    assertThat(CLUSTER.query(lookup)).isEmpty();
+
+    Path tills = Files.write(folder.resolve("tills.csv"), lines("id,serial", id -> id + ",s" + id));
+    CLUSTER.run("import", "--nodes", "Till=" + tills).succeeded();
+    do {
+      assertThat(rows(CLUSTER.query(lookup))).containsExactly(List.of(7L));
+    } while (requestsOf(lookup) > 2);
   }
 
   @Test
@@ -196,6 +213,17 @@ final class IndexesTest {
     ProcessHandle handle = ProcessHandle.of(process.path("pid").asLong()).orElseThrow();
     handle.destroyForcibly();
     handle.onExit().join();
+  }
+
+  private static long requestsOf(String statement) {
+    try (Session session = CLUSTER.driver().session()) {
+      return requestsOf(session.run("PROFILE " + statement).consume().profile());
+    }
+  }
+
+  private static long requestsOf(Plan plan) {
+    return plan.arguments().getOrDefault("NodesAsked", Values.value(0)).asLong()
+        + plan.children().stream().mapToLong(IndexesTest::requestsOf).sum();
   }
 
   private static List<String> operators(String explain) {

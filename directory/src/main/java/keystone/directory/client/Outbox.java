@@ -3,6 +3,7 @@ package keystone.directory.client;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteWriter;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SequenceSet;
@@ -62,6 +64,10 @@ final class Outbox {
   private final ArrayDeque<Submitted> commands = new ArrayDeque<>();
 
   private final ArrayDeque<Reached> reached = new ArrayDeque<>();
+
+  /** By index, the values that no command holds yet. Those of a tick's commits share one. */
+  private final Map<Integer, LongArrayList> values = new TreeMap<>();
+
   private long firstCommand;
 
   void addCommit(long tick, TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
@@ -74,6 +80,17 @@ final class Outbox {
 
   void addReplicated(long tick, List<LogPosition> positions) {
     reached.add(new Reached(tick, positions));
+  }
+
+  void addValues(Listing written) {
+    long[] hashes = written.hashes();
+    if (hashes == null) {
+      list(written);
+    } else {
+      values
+          .computeIfAbsent(written.index(), _ -> new LongArrayList())
+          .addAll(LongArrayList.wrap(hashes));
+    }
   }
 
   void addCommand(Submitted command) {
@@ -145,6 +162,9 @@ final class Outbox {
   }
 
   SessionWork work() {
+    values.forEach((index, written) -> list(new Listing(index, written.toLongArray())));
+    values.clear();
+
     Map<Long, LongStream.Builder> byFence = new TreeMap<>();
     for (Commit commit : commits) {
       if (commit.abandoned) {
@@ -216,6 +236,10 @@ final class Outbox {
           decisions,
           known ? CommitOutcome.Aborted.SESSION_EXPIRED : new CommitOutcome.Unknown());
     }
+  }
+
+  private void list(Listing written) {
+    commands.add(new Submitted(new SessionCommand.ListValues(written), _ -> {}));
   }
 
   private static void decide(Commit commit, KnownDecisions decisions, CommitOutcome otherwise) {

@@ -18,11 +18,12 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
-import keystone.wire.directory.RecentOutliers;
+import keystone.wire.directory.RecentListings;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
@@ -75,7 +76,8 @@ public final class ProxySession {
   private Outbox outbox = new Outbox();
   private Mark mark = Mark.NONE;
   private WorkDeadline deadline = WorkDeadline.NONE;
-  private @Nullable OutlierListener outliers;
+  private @Nullable ListingListener outliers;
+  private @Nullable ListingListener values;
   private long session;
   private long nonce;
   private List<Long> pins = List.of();
@@ -170,6 +172,11 @@ public final class ProxySession {
     work.plan();
   }
 
+  /** Lists the values of a transaction that is prepared. Call it before its commit (N5). */
+  public void listValues(Listing written) {
+    outbox.addValues(written);
+  }
+
   /** Has a commit aborted unless it has got through. Its outcome still comes (W4). */
   public void abandon(TransactionId id) {
     outbox.abandonCommit(work.next(), id);
@@ -205,8 +212,9 @@ public final class ProxySession {
   }
 
   /** Call it before any version is asked for. */
-  public void tellOfOutliers(OutlierListener listener) {
-    outliers = listener;
+  public void tellOfListings(ListingListener ofOutliers, ListingListener ofValues) {
+    outliers = ofOutliers;
+    values = ofValues;
   }
 
   /** Sets the versions that are pinned (F5), from the next tick on. */
@@ -343,7 +351,8 @@ public final class ProxySession {
     answeredAtNanos = loop.nowNanos();
     mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
-      passOn(reply.outliers());
+      passOn(reply.outliers(), outliers, reply.version());
+      passOn(reply.values(), values, reply.version());
       ClusterImage image = latest.image().with(ImageDelta.decode(reply.delta()));
       loop.level().hear(image.level());
       proxies = Math.max(1, image.proxyCount());
@@ -371,17 +380,17 @@ public final class ProxySession {
     }
   }
 
-  /** Runs before the reply's version is published, so no filter is behind a reader (R11). */
-  private void passOn(RecentOutliers recent) {
-    if (outliers == null) {
+  /** Runs before the reply's version is published, so no listener is behind a reader. */
+  private void passOn(RecentListings recent, @Nullable ListingListener listener, long version) {
+    if (listener == null) {
       return;
     }
     if (recent.afterVersion() > latest.version()) {
-      outliers.missedSome();
+      listener.missedSome(version);
     }
-    for (RecentOutliers.Committed committed : recent.committed()) {
+    for (RecentListings.Committed committed : recent.committed()) {
       if (committed.version() > latest.version()) {
-        outliers.committed(committed.outliers());
+        listener.committed(committed.version(), committed.listing());
       }
     }
   }

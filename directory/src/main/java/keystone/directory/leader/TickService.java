@@ -16,7 +16,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.DecisionUpdate;
 import keystone.wire.directory.KnownProxy;
-import keystone.wire.directory.RecentOutliers;
+import keystone.wire.directory.RecentListings;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
@@ -196,7 +196,8 @@ final class TickService {
               0,
               List.of(),
               DecisionUpdate.NONE,
-              RecentOutliers.UNKNOWN));
+              RecentListings.UNKNOWN,
+              RecentListings.UNKNOWN));
       return;
     }
     if (opening) {
@@ -228,7 +229,8 @@ final class TickService {
             live
                 ? decisions.since(heardVersion, tick.decisionsHeld())
                 : DecisionUpdate.whole(state.version(), session.decisions()),
-            state.outliers().after(heardVersion)));
+            state.outliers().after(heardVersion),
+            state.values().after(heardVersion)));
   }
 
   void disconnected(Peer peer) {

@@ -333,6 +333,13 @@ final class CatalogEditor {
             : index.withProgress(percent));
   }
 
+  /** A write that was planned before this would not list its values (N6). */
+  void declareSelective(int id) {
+    indexes.replaceAll(
+        index -> index.id() == id && index.canBeSelective() ? index.asSelective() : index);
+    addedRule = !indexes.equals(old.indexes());
+  }
+
   /** Of two proxies that declare a value, the first wins. */
   void setCommonValue(int id, @Nullable CommonValue common) {
     indexes.replaceAll(index ->

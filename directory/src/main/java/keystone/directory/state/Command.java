@@ -111,6 +111,9 @@ public sealed interface Command {
   /** Raises the share of partitions that have built an index. */
   record IndexProgress(int index, int percent) implements Command {}
 
+  /** Has commits list an index's values, and its lookups ask locators (N6). */
+  record DeclareSelective(int index) implements Command {}
+
   /** Changes the checkpoints or the archive, at the time that the leader has added. */
   record ChangeHistory(HistoryCommand command, long timeMillis, long membersSeconds)
       implements Command {}

@@ -21,9 +21,9 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.Mark;
-import keystone.wire.directory.Outliers;
 import keystone.wire.directory.OwnerRecord;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
@@ -51,7 +51,13 @@ public final class DirectoryState {
   private final SessionTable sessions = new SessionTable();
   private final Offices offices = new Offices();
   private final LogPositions logPositions = new LogPositions();
-  private final OutlierLog outliers = new OutlierLog();
+
+  /** Half a megabyte, or minutes of a property that is rarely written. */
+  private final ListingLog outliers = new ListingLog(65_536);
+
+  /** Two megabytes, or most of a second of the largest cluster's writes. */
+  private final ListingLog values = new ListingLog(262_144);
+
   private final BitSet anchored = new BitSet();
   private final BarrierTable barriers = new BarrierTable();
   private final HistoryTable history = new HistoryTable();
@@ -160,7 +166,11 @@ public final class DirectoryState {
     return sessions;
   }
 
-  public OutlierLog outliers() {
+  public ListingLog values() {
+    return values;
+  }
+
+  public ListingLog outliers() {
     return outliers;
   }
 
@@ -302,6 +312,7 @@ public final class DirectoryState {
       case Command.MoveCutoffs(long now) ->
           edit(editor -> editor.times().moveCutoffs(_ -> true, now));
       case Command.RestartRetentions(long now) -> edit(editor -> editor.times().restart(now));
+      case Command.DeclareSelective(int index) -> edit(editor -> editor.declareSelective(index));
       case Command.IndexProgress(int index, int percent) ->
           edit(editor -> editor.raiseProgress(index, percent));
     }
@@ -411,7 +422,8 @@ public final class DirectoryState {
         case SessionCommand.Expire set -> edit(editor -> editor.times().expire(set.expiry()));
         case SessionCommand.SetFeed set -> edit(editor -> editor.setFeed(set.mode()));
         case SessionCommand.SetCommonValue set -> setCommonValue(set);
-        case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
+        case SessionCommand.ListOutliers(Listing listed) -> outliers.add(version, listed);
+        case SessionCommand.ListValues(Listing listed) -> values.add(version, listed);
         case SessionCommand.AccountChange one ->
             edit(editor -> editor.accounts().applyOrRepeat(one));
         case SessionCommand.ChangeCatalog all -> {
@@ -483,7 +495,7 @@ public final class DirectoryState {
     Catalog before = catalog;
     edit(editor -> editor.setCommonValue(set.index(), set.common()));
     if (!catalog.equals(before)) {
-      outliers.add(version, Outliers.unlisted(set.index()));
+      outliers.add(version, Listing.unlisted(set.index()));
     }
   }
 
@@ -568,6 +580,7 @@ public final class DirectoryState {
     DirectoryState state = new DirectoryState(ClusterImage.EMPTY.with(ImageDelta.read(in, format)));
     state.version = in.readVarLong();
     state.outliers.startAfter(state.version);
+    state.values.startAfter(state.version);
     state.partitions = in.readVarInt();
     state.expectedNodes = in.readVarInt();
     state.nextId = in.readVarLong();

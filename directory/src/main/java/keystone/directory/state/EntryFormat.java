@@ -184,6 +184,10 @@ public final class EntryFormat {
         out.writeByte(22);
         out.writeSignedVarLong(nowSeconds);
       }
+      case Command.DeclareSelective(int index) -> {
+        out.writeByte(55);
+        out.writeVarInt(index);
+      }
       case Command.IndexProgress(int index, int percent) -> {
         out.writeByte(15);
         out.writeVarInt(index);
@@ -223,6 +227,7 @@ public final class EntryFormat {
       case 13 -> new Command.ExpireSession(in.readVarLong());
       case 14 -> new Command.RetireSession(in.readVarLong());
       case 15 -> new Command.IndexProgress(in.readVarInt(), in.readVarInt());
+      case 55 -> new Command.DeclareSelective(in.readVarInt());
       case 16 -> new Command.SetResident(in.readVarInt(), in.readBoolean());
       case 30 -> new Command.Locate(in.readList(Address::read));
       case 31 -> new Command.TakeBucket(in.readVarInt(), in.readLong());

@@ -15,7 +15,7 @@ import keystone.wire.directory.DecisionUpdate;
 import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
-import keystone.wire.directory.RecentOutliers;
+import keystone.wire.directory.RecentListings;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.TermReply;
@@ -112,7 +112,8 @@ final class TickLinkTest implements TickLink.Listener {
         0,
         List.of(),
         DecisionUpdate.NONE,
-        RecentOutliers.UNKNOWN);
+        RecentListings.UNKNOWN,
+        RecentListings.UNKNOWN);
   }
 
   @Override

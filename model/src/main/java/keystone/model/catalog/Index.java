@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param id from 1, and never reused, even for the same name
  * @param populationPercent the share of partitions that have built it; 100 only once all have
  * @param common what nearly all of the vertices have, if commits list those that get another value
+ * @param selective whether commits list its values, and nodes locate them (N6)
  */
 public record Index(
     int id,
@@ -21,7 +22,8 @@ public record Index(
     int labelOrType,
     List<Integer> properties,
     int populationPercent,
-    @Nullable CommonValue common) {
+    @Nullable CommonValue common,
+    boolean selective) {
   private static final int FORMAT = 4;
 
   /** A range index with no common value. */
@@ -32,7 +34,16 @@ public record Index(
       int labelOrType,
       List<Integer> properties,
       int populationPercent) {
-    this(id, name, IndexType.RANGE, onEdges, labelOrType, properties, populationPercent, null);
+    this(
+        id,
+        name,
+        IndexType.RANGE,
+        onEdges,
+        labelOrType,
+        properties,
+        populationPercent,
+        null,
+        false);
   }
 
   /** One that is yet to be built. */
@@ -43,7 +54,7 @@ public record Index(
       boolean onEdges,
       int labelOrType,
       List<Integer> properties) {
-    return new Index(id, name, type, onEdges, labelOrType, properties, 0, null);
+    return new Index(id, name, type, onEdges, labelOrType, properties, 0, null, false);
   }
 
   public boolean isRange() {
@@ -63,11 +74,21 @@ public record Index(
   }
 
   public Index withProgress(int percent) {
-    return new Index(id, name, type, onEdges, labelOrType, properties, percent, common);
+    return new Index(id, name, type, onEdges, labelOrType, properties, percent, common, selective);
   }
 
   public Index withCommon(@Nullable CommonValue value) {
-    return new Index(id, name, type, onEdges, labelOrType, properties, populationPercent, value);
+    return new Index(
+        id, name, type, onEdges, labelOrType, properties, populationPercent, value, selective);
+  }
+
+  public Index asSelective() {
+    return new Index(
+        id, name, type, onEdges, labelOrType, properties, populationPercent, common, true);
+  }
+
+  public boolean canBeSelective() {
+    return isRange();
   }
 
   public boolean canHaveCommonValue() {
@@ -82,7 +103,7 @@ public record Index(
   /**
    * Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number.
    * Since format 3 the name is a position in the catalog's list, so that parts share it. Format 4
-   * adds the type.
+   * adds the type, and whether it is selective.
    */
   static Index read(ByteReader in, Tokens names) {
     int first = in.readVarInt();
@@ -95,7 +116,8 @@ public record Index(
         in.readVarInt(),
         List.copyOf(in.readList(ByteReader::readVarInt)),
         in.readVarInt(),
-        format == 1 ? null : in.readOptional(CommonValue::read));
+        format == 1 ? null : in.readOptional(CommonValue::read),
+        format >= 4 && in.readBoolean());
   }
 
   void write(ByteWriter out, Tokens names) {
@@ -109,5 +131,6 @@ public record Index(
     out.writeList(properties, (property, to) -> to.writeVarInt(property));
     out.writeVarInt(populationPercent);
     out.writeOptional(common, CommonValue::write);
+    out.writeBoolean(selective);
   }
 }

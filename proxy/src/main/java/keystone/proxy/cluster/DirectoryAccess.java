@@ -20,6 +20,7 @@ import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.WorkDeadline;
@@ -173,6 +174,10 @@ public final class DirectoryAccess {
 
   public void commit(TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
     toHome.send(() -> hub.session().commit(id, fenceVersion, outcome -> answer(done, outcome)));
+  }
+
+  public void listValues(Listing written) {
+    toHome.send(() -> hub.session().listValues(written));
   }
 
   public void abandon(TransactionId id) {

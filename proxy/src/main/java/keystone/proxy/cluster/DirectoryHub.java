@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import keystone.directory.client.HistoryClient;
-import keystone.directory.client.OutlierListener;
+import keystone.directory.client.ListingListener;
 import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
 import keystone.model.catalog.Catalog;
@@ -50,11 +50,12 @@ public final class DirectoryHub {
       Network network,
       List<Address> members,
       @Nullable Address boltAddress,
-      OutlierListener outliers) {
+      ListingListener outliers,
+      ListingListener values) {
     this.home = home;
     this.boltAddress = boltAddress;
     this.session = new ProxySession(home, network, members, boltAddress, this::oldestSnapshot);
-    session.tellOfOutliers(outliers);
+    session.tellOfListings(outliers, values);
     history = new HistoryClient(home, network, members, () -> latestImage().clusterId());
   }
 

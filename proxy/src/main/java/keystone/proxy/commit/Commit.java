@@ -16,8 +16,9 @@ import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogPosition;
-import keystone.wire.directory.Outliers;
+import keystone.wire.directory.WrittenValues;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit, from its prepares until every participant knows the outcome. */
@@ -33,7 +34,8 @@ public final class Commit {
   final TransactionId id;
   final long snapshot;
   long fenceVersion;
-  final List<Outliers> outliers;
+  final List<Listing> outliers;
+  final List<Listing> values;
   final Lifeline lifeline;
   final Participant[] participants;
   private final Collection<List<Change>> shares;
@@ -56,7 +58,7 @@ public final class Commit {
   /** Takes a new id. The partitions must be in order. */
   Commit(
       Snapshot planned,
-      List<Outliers> outliers,
+      List<Listing> outliers,
       SortedMap<Integer, List<Change>> partitions,
       Lifeline lifeline) {
     this.shares = partitions.values();
@@ -64,6 +66,7 @@ public final class Commit {
     this.snapshot = planned.version();
     this.fenceVersion = planned.catalog().fenceVersion();
     this.outliers = outliers;
+    this.values = WrittenValues.madeBy(partitions, planned.catalog());
     this.lifeline = lifeline;
     this.participants = new Participant[partitions.size()];
     int position = 0;

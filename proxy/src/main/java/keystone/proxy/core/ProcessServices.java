@@ -6,6 +6,7 @@ import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.locate.RecentValues;
 import keystone.proxy.management.Roster;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.read.RelayChoice;
@@ -19,6 +20,7 @@ record ProcessServices(
     Planning planning,
     Contention contention,
     OutlierFilters outliers,
+    RecentValues values,
     RelayChoice relays,
     MemoryBudget memory,
     TeamLedger teams,

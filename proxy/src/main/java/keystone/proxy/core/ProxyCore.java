@@ -10,6 +10,7 @@ import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.locate.RecentValues;
 import keystone.proxy.management.Roster;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.read.RelayChoice;
@@ -67,13 +68,15 @@ public final class ProxyCore {
       Workers hashers,
       boolean exposed) {
     OutlierFilters outliers = new OutlierFilters();
-    DirectoryHub hub = new DirectoryHub(home, network, directory, boltAddress, outliers);
+    RecentValues values = new RecentValues();
+    DirectoryHub hub = new DirectoryHub(home, network, directory, boltAddress, outliers, values);
     shared =
         new ProcessServices(
             hub,
             new Planning(planners),
             new Contention(),
             outliers,
+            values,
             new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub.latestImage())),

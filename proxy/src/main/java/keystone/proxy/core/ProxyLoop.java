@@ -16,6 +16,7 @@ import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.IdLeases;
 import keystone.proxy.commit.Committer;
+import keystone.proxy.locate.Refresher;
 import keystone.proxy.management.ManagementServices;
 import keystone.proxy.management.Roster;
 import keystone.proxy.management.SignIns;
@@ -45,6 +46,7 @@ public final class ProxyLoop implements Database {
   private final Loop loop;
   private final ProcessServices process;
   private final ReadRouter reads;
+  private final Refresher refresher;
   private final GraphServices graph;
   private final Committer committer;
   private final Watchdog watchdog;
@@ -59,7 +61,9 @@ public final class ProxyLoop implements Database {
     this.loop = loop;
     this.process = process;
     DirectoryAccess directory = new DirectoryAccess(loop, process.hub());
-    reads = new ReadRouter(loop, network, process.hub()::routing, process.relays());
+    reads =
+        new ReadRouter(loop, network, process.hub()::routing, process.relays(), process.values());
+    refresher = new Refresher(network, directory, process.values());
     committer =
         new Committer(loop, network, directory, reads::relayTo, process.limits().roundBytes());
     graph =
@@ -72,7 +76,7 @@ public final class ProxyLoop implements Database {
     proxies = new ProxyList(process.hub(), directory, watchdog);
     ManagementServices management =
         new ManagementServices(
-            loop, directory, this::administer, process.roster(), process.hashers());
+            loop, directory, this::administer, refresher, process.roster(), process.hashers());
     signIns = new SignIns(management, watchdog, process.doorkeeper(), process.signIns());
     services =
         new TransactionServices(
@@ -144,7 +148,8 @@ public final class ProxyLoop implements Database {
 
   /** Gives this loop the process's background jobs. Any thread may call, once. */
   public void startBackgroundJobs() {
-    new BackgroundJobs(loop, this::administer, process.outliers(), process.memory()).start();
+    new BackgroundJobs(loop, this::administer, process.outliers(), refresher, process.memory())
+        .start();
   }
 
   /** Lets each loop in turn add to a result, on its own thread. Any thread may call. */

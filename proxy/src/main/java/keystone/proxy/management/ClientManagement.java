@@ -44,6 +44,7 @@ import keystone.wire.directory.Accounts;
 record ClientManagement(ManagementServices services, Attempt attempt, ClientContext caller)
     implements Management, AccountEdit.Holder {
   static final long CATALOG_POLL_NANOS = MILLISECONDS.toNanos(100);
+  private static final int MOST_LOCATOR_POLLS = 100;
 
   @Override
   public boolean changeSchema(SchemaCommand command) {
@@ -89,7 +90,15 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     if (letGo) {
       throw new WaitEnded();
     }
+    awaitLocators();
     return true;
+  }
+
+  /** Lookups are exact without them, so a node that is slow to gather is not waited for long. */
+  private void awaitLocators() {
+    for (int polls = 0; polls < MOST_LOCATOR_POLLS && !services.locators().refresh(); polls++) {
+      caller.lifeline().sleep(CATALOG_POLL_NANOS);
+    }
   }
 
   @Override

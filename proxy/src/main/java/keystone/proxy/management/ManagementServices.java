@@ -2,6 +2,7 @@ package keystone.proxy.management;
 
 import java.util.function.Supplier;
 import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.locate.Refresher;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Workers;
 import keystone.runtime.Loop;
@@ -11,6 +12,7 @@ public record ManagementServices(
     Loop loop,
     DirectoryAccess directory,
     Supplier<Administration> administrations,
+    Refresher locators,
     Roster roster,
     Workers hashers) {
   /** Starts work below Cypher, which the caller closes. */

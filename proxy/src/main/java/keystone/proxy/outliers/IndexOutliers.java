@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.LongAdder;
 import keystone.model.catalog.CommonValue;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.Outliers;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class IndexOutliers {
   }
 
   /** Takes outliers before their version is handed out. */
-  synchronized void add(Outliers outliers) {
+  synchronized void add(Listing outliers) {
     long[] hashes = outliers.hashes();
     written.add(hashes == null ? Outliers.MAX_LISTED : hashes.length);
     if (hashes == null) {

@@ -4,21 +4,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import keystone.directory.client.OutlierListener;
+import keystone.directory.client.ListingListener;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Index;
 import keystone.model.column.VertexColumn;
-import keystone.wire.directory.Outliers;
+import keystone.wire.directory.Listing;
 import org.jspecify.annotations.Nullable;
 
 /** The process's filters of outliers, by index. Any thread may call. */
-public final class OutlierFilters implements OutlierListener {
+public final class OutlierFilters implements ListingListener {
   final LongAdder spared = new LongAdder();
   private final Map<Integer, IndexOutliers> byIndex = new ConcurrentHashMap<>();
 
   @Override
-  public void committed(Outliers outliers) {
+  public void committed(long version, Listing outliers) {
     IndexOutliers known = byIndex.get(outliers.index());
     if (known != null) {
       known.add(outliers);
@@ -26,7 +26,7 @@ public final class OutlierFilters implements OutlierListener {
   }
 
   @Override
-  public void missedSome() {
+  public void missedSome(long version) {
     byIndex.values().forEach(IndexOutliers::invalidate);
   }
 

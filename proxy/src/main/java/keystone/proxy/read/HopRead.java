@@ -2,6 +2,7 @@ package keystone.proxy.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static keystone.proxy.read.Part.NO_NODES;
+import static keystone.proxy.read.ReadLinks.FIRST_PATIENCE_NANOS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * waits for the version to be asked again.
  */
 final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
-  /** Above the time of a cold read, so that only lost or stuck requests are repeated. */
-  private static final long FIRST_PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
-
   private static final long POSTPONEMENT_NANOS = MILLISECONDS.toNanos(100);
 
   private final ReadRouter router;
@@ -70,6 +68,15 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
         hop.spec().isStableScan()
             ? new PartitionOrder(view, hop.spec().limit().enoughRows())
             : null;
+  }
+
+  /** Asks for the only partitions that can have rows, which so many requests have found out. */
+  void startLocated(int[] partitions, int requestsMade) {
+    requests = requestsMade;
+    if (order != null) {
+      order.expectOnly(partitions, hop.partitionCount());
+    }
+    ask(partitions, Part.FROM_THE_START, NO_NODES, Reason.WRONG_COPY);
   }
 
   /** Asks for a range of the targets. */

@@ -1,6 +1,7 @@
 package keystone.proxy.read;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.NavigableMap;
@@ -40,6 +41,12 @@ final class PartitionOrder {
   PartitionOrder(ReadView view, long enoughRows) {
     this.view = view;
     readAheadRows = Math.clamp(enoughRows, 1, READ_AHEAD_ROWS);
+  }
+
+  void expectOnly(int[] partitions, int partitionCount) {
+    finished.set(0, partitionCount);
+    Arrays.stream(partitions).forEach(finished::clear);
+    firstUnfinished = finished.nextClearBit(0);
   }
 
   /** Takes a reply for these partitions, and what is left of them. Throws if there is no memory. */

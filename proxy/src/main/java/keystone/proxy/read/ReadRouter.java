@@ -13,6 +13,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.cluster.Routing;
+import keystone.proxy.locate.RecentValues;
 import keystone.proxy.waiting.Sweeper;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
@@ -20,6 +21,7 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.health.HedgeBudget;
+import keystone.wire.locate.Locate;
 import keystone.wire.storage.CancelRead;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
@@ -40,6 +42,7 @@ public final class ReadRouter {
   private final ReadLinks links;
   private final ReadPaths paths;
   private final ReplicaChooser chooser;
+  private final Locators locators;
   private final Sweeper sweeper;
   private final Long2ObjectOpenHashMap<Part> inFlight = new Long2ObjectOpenHashMap<>();
   private final ReadCounts counts = new ReadCounts();
@@ -48,13 +51,19 @@ public final class ReadRouter {
   private final OverloadWaits overloadWaits = new OverloadWaits();
   private boolean hedgingPlanned;
 
-  public ReadRouter(Loop loop, Network network, Supplier<Routing> routing, RelayChoice relays) {
+  public ReadRouter(
+      Loop loop,
+      Network network,
+      Supplier<Routing> routing,
+      RelayChoice relays,
+      RecentValues recent) {
     this.loop = loop;
     this.routing = routing;
     this.links = new ReadLinks(loop, network, new Replies());
     this.paths =
         new ReadPaths(loop, network, routing, links.monitor(), relays, this::leaveFailedRelays);
     this.chooser = new ReplicaChooser(links, standbys);
+    this.locators = new Locators(loop, links, routing, recent);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }
 
@@ -63,6 +72,9 @@ public final class ReadRouter {
       ReadView view, ReadSpec spec, ReadInput input, List<Change> ownChanges) {
     counts.hops++;
     Hop hop = new Hop(spec, input, ownChanges, routing.get().partitionCount(), spec.isScan());
+    if (hop.isScan()) {
+      return startScan(view, hop);
+    }
     if (view.speculation != null) {
       view.speculation.admit(hop);
     }
@@ -102,6 +114,25 @@ public final class ReadRouter {
   HopRead start(ReadView view, Hop hop) {
     HopRead read = new HopRead(this, view, hop);
     read.start(0, hop.targetCount());
+    return read;
+  }
+
+  /** A scan cannot tell what has changed, so it waits for the version (T7). */
+  private HopRead startScan(ReadView view, Hop scan) {
+    Locators.Search search =
+        locators
+        .new Search(
+            scan,
+            view.lifeline,
+            () -> {
+              view.awaitVersion();
+              return view.snapshot().version();
+            });
+    int[] partitions = search.partitions(view.snapshot().catalog());
+    counts.requests += search.requests();
+    view.awaitVersion();
+    HopRead read = new HopRead(this, view, scan);
+    read.startLocated(partitions, search.requests());
     return read;
   }
 
@@ -253,8 +284,14 @@ public final class ReadRouter {
     }
 
     @Override
+    public void located(Locate.Reply reply) {
+      locators.answered(reply);
+    }
+
+    @Override
     public void overdue() {
       hedgeOldestFirst(loop.nowNanos());
+      locators.reviewHealth();
     }
 
     @Override
@@ -265,6 +302,7 @@ public final class ReadRouter {
           part.read.lost(part);
         }
       }
+      locators.reviewHealth();
     }
   }
 }

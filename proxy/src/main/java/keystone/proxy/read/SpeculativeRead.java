@@ -107,10 +107,10 @@ public final class SpeculativeRead extends Speculation {
     return state() == State.WAITING;
   }
 
-  /** Waits for R, unless the hop may go without it. A scan cannot tell what has changed. */
+  /** Waits for R, unless the hop may go without it. */
   void admit(Hop hop) {
     poll();
-    if (hop.isScan() || hop.targetCount() > MAX_TARGETS - targetCount) {
+    if (hop.targetCount() > MAX_TARGETS - targetCount) {
       awaitVersion();
     } else if (isWaiting()) {
       targetCount += hop.targetCount();

@@ -3,6 +3,7 @@ package keystone.proxy.upkeep;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.locate.Refresher;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.records.Janitor;
@@ -20,10 +21,12 @@ public record BackgroundJobs(
     Loop loop,
     Supplier<Administration> administrations,
     OutlierFilters outliers,
+    Refresher locators,
     MemoryBudget memory) {
   /** Any thread may call, once. */
   public void start() {
     loop.execute(() -> spawn(this::keepOutliers));
+    loop.execute(() -> spawn(this::refreshLocators));
     loop.execute(() -> spawn(this::resumeConstraints));
     loop.execute(() -> {
       spawn(own -> new Janitor(loop, own).resumeDeletes());
@@ -40,6 +43,11 @@ public record BackgroundJobs(
     OutlierUpkeep upkeep = new OutlierUpkeep(loop, outliers, new BackgroundGraph(own), memory);
     new Janitor(loop, own)
         .repeat("The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review);
+  }
+
+  private void refreshLocators(Administration own) {
+    new Janitor(loop, own)
+        .repeat("The upkeep of locators", OutlierUpkeep.PERIOD_NANOS, locators::review);
   }
 
   private void resumeConstraints(Administration own) {

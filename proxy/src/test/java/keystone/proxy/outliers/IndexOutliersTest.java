@@ -3,7 +3,7 @@ package keystone.proxy.outliers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keystone.model.catalog.CommonValue;
-import keystone.wire.directory.Outliers;
+import keystone.wire.directory.Listing;
 import org.junit.jupiter.api.Test;
 
 class IndexOutliersTest {
@@ -25,10 +25,10 @@ class IndexOutliersTest {
   @Test
   void aFilterThatIsBeingBuiltTakesOutliersAndIsSpoiltByUnlistedOnes() {
     outliers.setFilters(null, filter);
-    outliers.add(new Outliers(1, new long[] {7}));
+    outliers.add(new Listing(1, new long[] {7}));
     assertThat(filter.mayContain(7)).isTrue();
 
-    outliers.add(Outliers.unlisted(1));
+    outliers.add(Listing.unlisted(1));
     filter.markBuilt(10);
     outliers.setFilters(filter, null);
     assertThat(outliers.filterFor(FALSE, 10)).isNull();
@@ -47,7 +47,7 @@ class IndexOutliersTest {
 
     rebuilt.markBuilt(4);
     outliers.setFilters(rebuilt, null);
-    outliers.add(new Outliers(1, new long[] {42}));
+    outliers.add(new Listing(1, new long[] {42}));
 
     assertThat(filter.mayContain(42)).isFalse();
     assertThat(filter.isValid()).isFalse();

@@ -29,6 +29,7 @@ import keystone.model.read.Rows;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.locate.RecentValues;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Watchdog;
 import keystone.query.graph.Read;
@@ -463,7 +464,12 @@ class ReadRouterTest {
       Routing routing = Routing.EMPTY.at(image);
       proxy = simulation.newProcess("proxy");
       router =
-          new ReadRouter(proxy, proxy, () -> routing, new RelayChoice(() -> 0, proxy.nowNanos()));
+          new ReadRouter(
+              proxy,
+              proxy,
+              () -> routing,
+              new RelayChoice(() -> 0, proxy.nowNanos()),
+              new RecentValues());
     }
 
     long readsAtReadAddresses() {

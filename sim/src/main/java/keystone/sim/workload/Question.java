@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.sim.workload.Graph.Edge;
 
@@ -39,6 +40,12 @@ public enum Question {
           + Write.SEATS
           + ") AS seat MATCH (m:Member {seat: seat}) RETURN seat, m.id"),
   FRONT_ROW("MATCH (m:Member) WHERE m.seat IN [0.0, 1, 1.0] RETURN toInteger(m.seat), m.id"),
+  // These ask only the partitions that locators and the latest commits name for a value.
+  SAME_BALANCE("MATCH (a:Account {id: 0}) MATCH (b:Account {balance: a.balance}) RETURN b.id"),
+  SAME_MARK("MATCH (a:Account {id: 1}) MATCH (b:Account {mark: a.mark}) RETURN b.id"),
+  UNMARKED_PEERS(
+      "MATCH (a:Account {id: 2}) MATCH (b:Account {mark: 0, balance: a.balance}) RETURN b.id"),
+
   // These go through an index where a segment has its file, and must not be able to tell.
   IN_CREDIT("MATCH (a:Account) WHERE a.balance > 0.0 RETURN a.id, a.balance"),
   POOREST("MATCH (a:Account) RETURN a.id, a.balance ORDER BY a.balance, a.id LIMIT 1"),
@@ -115,10 +122,11 @@ public enum Question {
                   .sorted(Comparator.comparingLong(a -> a.getValue().balance()))
                   .limit(1)
                   .map(a -> List.of(a.getKey(), a.getValue().balance()));
-          case UNMARKED_DEBTORS ->
-              graph.accounts.entrySet().stream()
-                  .filter(a -> a.getValue().mark() == 0 && a.getValue().balance() <= 0)
-                  .map(a -> List.of(a.getKey()));
+          case UNMARKED_DEBTORS -> accounts(graph, a -> a.mark() == 0 && a.balance() <= 0);
+          case SAME_BALANCE -> accounts(graph, b -> b.balance() == graph.account(0).balance());
+          case SAME_MARK -> accounts(graph, b -> b.mark() == graph.account(1).mark());
+          case UNMARKED_PEERS ->
+              accounts(graph, b -> b.mark() == 0 && b.balance() == graph.account(2).balance());
           case TOUCHED ->
               graph.edges(edge -> edge.touches() == 1 || edge.touches() == 2).stream()
                   .map(Question::row);
@@ -145,6 +153,12 @@ public enum Question {
 
   private static List<Object> row(Edge edge) {
     return List.of(edge.type(), edge.from(), edge.to(), edge.operation(), edge.touches());
+  }
+
+  private static Stream<List<Long>> accounts(Graph graph, Predicate<Graph.Account> test) {
+    return graph.accounts.entrySet().stream()
+        .filter(a -> test.test(a.getValue()))
+        .map(a -> List.of(a.getKey()));
   }
 
   private static Stream<Long> payees(Graph graph) {

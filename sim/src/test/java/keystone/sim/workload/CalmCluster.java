@@ -35,7 +35,7 @@ import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.directory.CommandResult;
-import keystone.wire.directory.Outliers;
+import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
 import keystone.wire.history.HistoryState;
@@ -86,8 +86,12 @@ final class CalmCluster {
   }
 
   CalmCluster(long seed, int partitions, NodeSettings settings) {
+    this(seed, 3, partitions, settings);
+  }
+
+  CalmCluster(long seed, int nodes, int partitions, NodeSettings settings) {
     simulation = new Simulation(seed);
-    Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
+    Scenario scenario = new Scenario(nodes, 0, partitions, 2, false, List.of());
     cluster = new SimCluster(simulation, scenario, settings, observer, this::proxyStarted);
     simulation
         .network()
@@ -262,11 +266,20 @@ final class CalmCluster {
 
   /** Lists so many outliers of another index that the directory forgets all earlier ones. */
   void floodOutlierLog() {
+    flood(SessionCommand.ListOutliers::new, 100_000);
+  }
+
+  /** The same for the values of selective indexes. */
+  void floodValueLog() {
+    flood(SessionCommand.ListValues::new, 300_000);
+  }
+
+  private void flood(Function<Listing, SessionCommand> command, int hashes) {
     SimProcess process = simulation.newProcess("flood");
     ProxySession session = new ProxySession(process, process, members, null, () -> Long.MAX_VALUE);
     CompletableFuture<CommandResult> done = new CompletableFuture<>();
-    Outliers many = new Outliers(Integer.MAX_VALUE, new long[100_000]);
-    process.execute(() -> session.submit(new SessionCommand.ListOutliers(many), done::complete));
+    Listing many = new Listing(Integer.MAX_VALUE, new long[hashes]);
+    process.execute(() -> session.submit(command.apply(many), done::complete));
     await(done);
   }
 

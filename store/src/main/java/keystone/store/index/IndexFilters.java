@@ -2,7 +2,6 @@ package keystone.store.index;
 
 import java.util.ArrayList;
 import java.util.List;
-import keystone.model.BloomFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexFilters {
   private final int indexId;
-  private final BloomFilter[] filters;
+  private final RunFilter[] filters;
 
-  private IndexFilters(int indexId, BloomFilter[] filters) {
+  private IndexFilters(int indexId, RunFilter[] filters) {
     this.indexId = indexId;
     this.filters = filters;
   }
 
   /** The filters of these files, or null if one of them has no footer in memory. */
   public static @Nullable IndexFilters of(int indexId, List<IndexObject> files) {
-    List<BloomFilter> filters = new ArrayList<>();
+    List<RunFilter> filters = new ArrayList<>();
     for (IndexObject file : files) {
       IndexObject.Contents footer = file.footer();
       if (footer == null) {
@@ -29,7 +28,7 @@ public final class IndexFilters {
       }
       footer.runs().forEach(run -> filters.add(run.filter()));
     }
-    return new IndexFilters(indexId, filters.toArray(BloomFilter[]::new));
+    return new IndexFilters(indexId, filters.toArray(RunFilter[]::new));
   }
 
   public int indexId() {
@@ -38,9 +37,11 @@ public final class IndexFilters {
 
   /** False if no entry was added under any of the hashes. */
   public boolean mayContainAny(long[] hashes) {
-    for (BloomFilter filter : filters) {
-      if (filter.mayContainAny(hashes)) {
-        return true;
+    for (RunFilter filter : filters) {
+      for (long hash : hashes) {
+        if (filter.mayContain(hash)) {
+          return true;
+        }
       }
     }
     return false;
@@ -49,7 +50,7 @@ public final class IndexFilters {
   /** Loads the first words that a test of the hash will look at, without branching on them. */
   public long touch(long hash) {
     long loaded = 0;
-    for (BloomFilter filter : filters) {
+    for (RunFilter filter : filters) {
       loaded += filter.touch(hash);
     }
     return loaded;

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * properties. A row without the first property has no entry.
  *
  * <p>Since version 2, an entry whose values are long goes without them into a <em>bare</em> run,
- * whose fences are null. Only its filter can rule such a run out.
+ * whose fences are null. Only its filter can rule such a run out. Since version 3 that filter is
+ * {@link SortedLongs} of fingerprints, and not a Bloom filter.
  *
  * <pre>
  * footer = magic:int version:int everyRowHasEntry:byte runCount run*
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexObject extends StoredObject {
   static final int MAGIC = 0x5844494B;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** An entry's vertex has the place that a far end has in an edge's row. */
   static final int LABEL = Shape.FAR_LABEL;
@@ -88,7 +89,7 @@ public final class IndexObject extends StoredObject {
     if (hasTerms) {
       return new TermFile(in);
     }
-    PageWriter.checkFormat(in, MAGIC, FORMAT_VERSION, "index file");
-    return new Contents(in.readBoolean(), in.readList(from -> new IndexRun(from, columns)));
+    int format = PageWriter.checkFormat(in, MAGIC, FORMAT_VERSION, "index file");
+    return new Contents(in.readBoolean(), in.readList(from -> new IndexRun(from, columns, format)));
   }
 }

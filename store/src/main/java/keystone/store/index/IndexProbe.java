@@ -3,15 +3,15 @@ package keystone.store.index;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import keystone.model.catalog.CommonValue;
 import keystone.model.read.Comparison;
+import keystone.model.read.EqualValues;
 import keystone.model.read.Filter;
 import keystone.model.value.ByteLists;
+import keystone.model.value.ValueHash;
 import keystone.store.column.Chunk;
 import keystone.store.filter.Condition;
 import keystone.store.filter.RowFilter;
@@ -50,7 +50,7 @@ public final class IndexProbe {
     List<List<@Nullable Object>> prefixes = List.of(List.of());
     int column = 0;
     for (; column < properties.size(); column++) {
-      List<?> values = equalValues(on(filters, column));
+      List<?> values = EqualValues.of(on(filters, column));
       if (values == null || (long) values.size() * prefixes.size() > MAX_RANGES) {
         break;
       }
@@ -193,30 +193,6 @@ public final class IndexProbe {
           !ByteLists.isListOrBytes(filter.operand());
       default -> false;
     };
-  }
-
-  /** The only values that can pass, or null if the filters do not list them. */
-  static @Nullable List<?> equalValues(List<Filter> filters) {
-    for (Filter filter : filters) {
-      if (filter.comparison() == Comparison.EQUAL) {
-        return inBothForms(Collections.singletonList(filter.operand()));
-      }
-      if (filter.comparison() == Comparison.IN) {
-        return filter.operand() instanceof List<?> list ? inBothForms(list) : List.of();
-      }
-    }
-    return null;
-  }
-
-  private static List<?> inBothForms(List<?> values) {
-    if (values.stream().noneMatch(ByteLists::isListOrBytes)) {
-      return values;
-    }
-    List<@Nullable Object> both = new ArrayList<>(values);
-    values.stream()
-        .flatMap(value -> Stream.ofNullable(ByteLists.otherForm(value)))
-        .forEach(both::add);
-    return both;
   }
 
   private static List<@Nullable Object> with(

@@ -1,7 +1,6 @@
 package keystone.store.index;
 
 import java.util.BitSet;
-import keystone.model.BloomFilter;
 import keystone.model.io.ByteReader;
 import keystone.model.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +18,10 @@ public final class IndexRun {
   private final int[] sizes;
   // One more than there are pages: the last is where the run ends.
   private final @Nullable Object[][] fences;
-  private final BloomFilter filter;
+  private final RunFilter filter;
   private final long memoryBytes;
 
-  IndexRun(ByteReader in, int columns) {
+  IndexRun(ByteReader in, int columns, int format) {
     int start = in.position();
     int pages = in.readCount();
     offsets = new long[pages];
@@ -37,8 +36,9 @@ public final class IndexRun {
         fences[page][column] = ValueCodec.readPacked(in);
       }
     }
-    filter = BloomFilter.read(in);
-    memoryBytes = in.position() - start + (pages + 1L) * (32 + 32 * columns) + 160;
+    int fenceBytes = in.position() - start;
+    filter = RunFilter.read(in, format);
+    memoryBytes = fenceBytes + filter.memoryBytes() + (pages + 1L) * (32 + 32 * columns) + 160;
   }
 
   public int pageCount() {
@@ -68,7 +68,12 @@ public final class IndexRun {
     return fences[0][0] == null;
   }
 
-  BloomFilter filter() {
+  /** Those of all its entries, or null if an earlier release wrote it. */
+  public @Nullable SortedLongs fingerprints() {
+    return filter instanceof RunFilter.Sorted sorted ? sorted.fingerprints() : null;
+  }
+
+  RunFilter filter() {
     return filter;
   }
 

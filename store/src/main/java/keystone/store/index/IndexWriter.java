@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import keystone.model.BloomFilter;
 import keystone.model.catalog.Index;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.ByteLists;
 import keystone.model.value.ValueCodec;
+import keystone.model.value.ValueHash;
 import keystone.store.column.Chunk;
 import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
@@ -27,12 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes an {@link IndexObject index file} from a segment's rows, holding one run at a time. */
 public final class IndexWriter implements EntryWriter {
-  /**
-   * A lookup asks every partition, so a false positive has to be rare across all of them: at this
-   * strength, about one in 100,000.
-   */
-  private static final int FILTER_BITS_PER_KEY = 24;
-
   /** The footer repeats the values with which each page starts, so longer ones are left out. */
   private static final int MAX_VALUE_BYTES = 4096;
 
@@ -324,9 +318,7 @@ public final class IndexWriter implements EntryWriter {
   private void listRun(int pageCount, ByteWriter listed, LongArrayList hashes) {
     runs.writeVarInt(pageCount);
     runs.writeRaw(listed.array(), 0, listed.size());
-    BloomFilter filter = new BloomFilter(hashes.size(), FILTER_BITS_PER_KEY);
-    hashes.forEach(filter::add);
-    filter.write(runs);
+    RunFilter.write(hashes, runs);
     runCount++;
   }
 

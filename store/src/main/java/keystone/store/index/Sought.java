@@ -2,7 +2,9 @@ package keystone.store.index;
 
 import java.util.List;
 import keystone.model.read.Comparison;
+import keystone.model.read.EqualValues;
 import keystone.model.read.Filter;
+import keystone.model.value.ValueHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,7 @@ public record Sought(int property, long @Nullable [] listed, long low, long high
       return null;
     }
     List<Filter> own = filters.stream().filter(filter -> filter.property() == property).toList();
-    List<?> values = IndexProbe.equalValues(own);
+    List<?> values = EqualValues.of(own);
     if (values != null) {
       long[] keys =
           values.stream()

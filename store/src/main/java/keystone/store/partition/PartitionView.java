@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import keystone.model.catalog.Index;
 import keystone.store.index.IndexFilters;
 import keystone.store.index.IndexObject;
+import keystone.store.index.UnflushedFingerprints;
 import keystone.store.index.UnflushedValues;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.MemoryTable;
@@ -51,6 +55,8 @@ public final class PartitionView {
   private final AtomicReference<UnflushedKeys> unflushedKeys;
   private Tallies memoryTallies;
   private final Tallies[] layerTallies;
+
+  private final Map<Integer, UnflushedFingerprints> fingerprints = new ConcurrentHashMap<>();
 
   /**
    * Creates a view.
@@ -243,6 +249,11 @@ public final class PartitionView {
     return layerTallies[position];
   }
 
+  /** What the memory table gives an index's locators. Call it on the store's worker. */
+  public UnflushedFingerprints unflushedFingerprints(Index index) {
+    return fingerprints.computeIfAbsent(index.id(), _ -> new UnflushedFingerprints(memory, index));
+  }
+
   /** What its references to index files, and readers' searches of its table, take. Any thread. */
   long bookkeepingBytes() {
     long bytes =
@@ -257,6 +268,9 @@ public final class PartitionView {
     }
     for (UnflushedValues values : unflushed) {
       bytes += values.memoryBytes();
+    }
+    for (UnflushedFingerprints ofIndex : fingerprints.values()) {
+      bytes += ofIndex.memoryBytes();
     }
     return bytes;
   }
@@ -290,7 +304,8 @@ public final class PartitionView {
     imports.forEach(layer -> layer.objects().forEach(action));
   }
 
-  List<Layer> imports() {
+  /** The segments attached above the snapshot, pending or committed. */
+  public List<Layer> imports() {
     return imports;
   }
 }

@@ -5,6 +5,7 @@ import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.wire.locate.FingerprintLists;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a storage node asks or tells about a partition, naming the epoch that it sees. */
@@ -171,12 +172,19 @@ public sealed interface PartitionRequest {
 
   /**
    * From the primary, until the index is ready: every segment of its manifest has the index's file.
+   *
+   * @param sample in the first few partitions, the index's least fingerprints (N6)
    */
-  record IndexBuilt(int partition, long epoch, int index) implements PartitionRequest {
+  record IndexBuilt(int partition, long epoch, int index, long[] sample)
+      implements PartitionRequest {
+    public static final int SAMPLED_PARTITIONS = 8;
+    public static final int SAMPLE_SIZE = 32;
+
     @Override
     public void write(ByteWriter out) {
       writeHead(out, 7, this);
       out.writeVarInt(index);
+      FingerprintLists.write(sample, out);
     }
   }
 
@@ -220,7 +228,7 @@ public sealed interface PartitionRequest {
       case 4 -> new ConfirmClean(partition, epoch, in.readVarLong());
       case 5 -> new ReportLoad(partition, epoch, in.readVarLong(), in.readVarLong());
       case 6 -> new Resign(partition, epoch);
-      case 7 -> new IndexBuilt(partition, epoch, in.readVarInt());
+      case 7 -> new IndexBuilt(partition, epoch, in.readVarInt(), FingerprintLists.read(in));
       case 12 -> new OfferToLead(partition, epoch);
       case 30 -> new RenewOwnerRecord(partition, epoch, in.readVarLong(), in.readLong());
       case 31 ->

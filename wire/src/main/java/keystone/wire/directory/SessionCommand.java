@@ -334,8 +334,17 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** The same for {@link WrittenValues} (N5) as {@link ListOutliers} is for those. */
+  record ListValues(Listing values) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(52);
+      values.write(out);
+    }
+  }
+
   /** Tells every proxy of outliers. It goes no later than the commit that makes them (R11). */
-  record ListOutliers(Outliers outliers) implements SessionCommand {
+  record ListOutliers(Listing outliers) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(51);
@@ -608,7 +617,8 @@ public sealed interface SessionCommand {
       case 23 -> new Setting(in.readVarLong(), read(in));
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
-      case 51 -> new ListOutliers(Outliers.read(in));
+      case 51 -> new ListOutliers(Listing.read(in));
+      case 52 -> new ListValues(Listing.read(in));
       case 60, 62, 64 ->
           new SetRetention(
               in.readVarInt(),

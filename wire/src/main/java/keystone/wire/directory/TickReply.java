@@ -33,7 +33,8 @@ public record TickReply(
     long firstResult,
     List<CommandResult> results,
     DecisionUpdate decisions,
-    RecentOutliers outliers)
+    RecentListings outliers,
+    RecentListings values)
     implements Message {
   public static final int TAG = 2;
 
@@ -72,7 +73,8 @@ public record TickReply(
         in.readVarLong(),
         in.readList(CommandResult::read),
         DecisionUpdate.read(in),
-        RecentOutliers.read(in));
+        RecentListings.read(in),
+        RecentListings.read(in));
   }
 
   @Override
@@ -93,5 +95,6 @@ public record TickReply(
     out.writeList(results, CommandResult::write);
     decisions.write(out);
     outliers.write(out);
+    values.write(out);
   }
 }

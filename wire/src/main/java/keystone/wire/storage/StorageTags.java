@@ -42,5 +42,13 @@ public final class StorageTags {
   public static final int SHARD_ORDER = 122;
   public static final int SHARD_REPLY = 123;
 
+  // To and from locators.
+  public static final int LOCATE = 88;
+  public static final int LOCATE_REPLY = 89;
+  public static final int REFRESH = 90;
+  public static final int REFRESH_DONE = 91;
+  public static final int READ_VALUES = 92;
+  public static final int VALUES_REPLY = 93;
+
   private StorageTags() {}
 }

@@ -1,18 +1,16 @@
-package keystone.store.index;
+package keystone.model.value;
 
 import java.util.Arrays;
 import java.util.List;
 import keystone.model.VertexHash;
 import keystone.model.io.ByteWriter;
-import keystone.model.value.ValueCodec;
-import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
 
 /** A stored hash of property values, under which those that Cypher calls equal (1 = 1.0) agree. */
-final class ValueHash {
+public final class ValueHash {
   private ValueHash() {}
 
-  static long of(@Nullable Object value) {
+  public static long of(@Nullable Object value) {
     return switch (value) {
       case Long number -> ofLong(number);
       case Double number when number == Math.rint(number) -> ofLong(number.longValue());
@@ -25,18 +23,18 @@ final class ValueHash {
   }
 
   /** False for a query's operand that no property can equal, such as a map. */
-  static boolean canHash(@Nullable Object value) {
+  public static boolean canHash(@Nullable Object value) {
     return switch (ValueType.of(value)) {
       case MAP, NODE, RELATIONSHIP, PATH -> false;
       default -> !(value instanceof List<?> list) || list.stream().allMatch(ValueHash::canHash);
     };
   }
 
-  static long ofLong(long number) {
+  public static long ofLong(long number) {
     return VertexHash.of(0, number);
   }
 
-  static long ofAll(List<?> values) {
+  public static long ofAll(List<?> values) {
     long hash = values.size();
     for (Object value : values) {
       hash = VertexHash.mix(hash + of(value));
