@@ -33,6 +33,7 @@ public enum ErrorCode {
   SIGN_IN_EXPIRED("Neo.ClientError.Security.AuthorizationExpired"),
   FORBIDDEN("Neo.ClientError.Security.Forbidden"),
   PASSWORD_EXPIRED("Neo.ClientError.Security.CredentialsExpired"),
+  TOKEN_EXPIRED("Neo.ClientError.Security.TokenExpired"),
   INVALID_REQUEST("Neo.ClientError.Request.Invalid"),
   TIMED_OUT("Neo.ClientError.Transaction.TransactionTimedOutClientConfiguration"),
   TERMINATED("Neo.ClientError.Transaction.Terminated"),
@@ -76,7 +77,8 @@ public enum ErrorCode {
       case INDEX_NOT_FOUND -> GqlStatus.NO_SUCH_INDEX;
       case MIXED_TRANSACTION -> GqlStatus.MIXED_STATEMENTS;
       case NOT_AUTO_COMMIT -> GqlStatus.NEEDS_AUTO_COMMIT;
-      case UNAUTHORIZED, SIGN_IN_EXPIRED, FORBIDDEN, PASSWORD_EXPIRED -> GqlStatus.ACCESS_DENIED;
+      case UNAUTHORIZED, SIGN_IN_EXPIRED, FORBIDDEN, PASSWORD_EXPIRED, TOKEN_EXPIRED ->
+          GqlStatus.ACCESS_DENIED;
       case INVALID_REQUEST -> GqlStatus.PROTOCOL_ERROR;
       case TIMED_OUT, TERMINATED -> GqlStatus.TERMINATED;
       case CONFLICT -> GqlStatus.ROLLED_BACK;
@@ -106,7 +108,7 @@ public enum ErrorCode {
    * Whether drivers call it retryable, so that it must not follow anything that has taken effect.
    */
   public boolean isRetried() {
-    return isTransient() || this == SIGN_IN_EXPIRED;
+    return isTransient() || this == SIGN_IN_EXPIRED || this == TOKEN_EXPIRED;
   }
 
   /** Whether the code promises that nothing was applied, and invites a retry. */

@@ -45,6 +45,11 @@ record DynamicNamesStatement(
   }
 
   @Override
+  public String redactedText() {
+    return shape.redactedText();
+  }
+
+  @Override
   public Kind reportedKind() {
     return shape.reportedKind();
   }

@@ -39,6 +39,11 @@ public interface PreparedStatement {
 
   List<String> columns();
 
+  /** The start of its text, without literals, for logs. */
+  default String redactedText() {
+    return "";
+  }
+
   /** Whether it writes through {@link Graph#batches()}, and only reads the graph it is given. */
   default boolean writesInBatches() {
     return false;

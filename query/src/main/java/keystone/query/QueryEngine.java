@@ -9,6 +9,7 @@ import keystone.cypher.Cypher;
 import keystone.cypher.Mode;
 import keystone.cypher.ast.Query;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.cypher.parse.Redaction;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
@@ -17,6 +18,7 @@ import keystone.query.procedure.Procedures;
 /** Turns text into plans, and remembers them. Thread-safe; one serves a whole process. */
 public final class QueryEngine {
   private static final long CACHE_BYTES = 64L << 20;
+  private static final int REDACTED_CHARS = 1_000;
 
   /** A text, with the labels and types that its parameters give. */
   private record Variant(String text, Map<String, List<String>> names) {}
@@ -68,16 +70,19 @@ public final class QueryEngine {
     try {
       CheckedStatement checked = Cypher.compile(text, names, Procedures::named);
       int sizeBytes = sizeBytes(text, checked.expandedSize());
+      String redacted = Redaction.withoutLiterals(text, REDACTED_CHARS);
       return switch (checked.statement()) {
         case Query query when names.isEmpty() && !checked.nameParameters().isEmpty() ->
             new DynamicNamesStatement(
                 this,
                 text,
                 checked.nameParameters(),
-                new QueryStatement(checked, query, catalog, editions, sizeBytes),
+                new QueryStatement(redacted, checked, query, catalog, editions, sizeBytes),
                 checked.mode() == Mode.EXPLAIN);
-        case Query query -> new QueryStatement(checked, query, catalog, editions, sizeBytes);
-        case SchemaCommand command when checked.mode() == Mode.RUN -> new SchemaStatement(command);
+        case Query query ->
+            new QueryStatement(redacted, checked, query, catalog, editions, sizeBytes);
+        case SchemaCommand command when checked.mode() == Mode.RUN ->
+            new SchemaStatement(redacted, command);
         case SchemaCommand _ ->
             throw KeystoneException.unsupported(checked.mode() + " of a schema command");
       };

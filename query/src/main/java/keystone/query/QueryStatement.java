@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryStatement implements PreparedStatement {
   private static final int MOST_NAMED = 20;
 
+  private final String redactedText;
   private final CheckedStatement statement;
   private final List<String> columns;
   private final Purpose purpose;
@@ -39,7 +40,13 @@ final class QueryStatement implements PreparedStatement {
   private volatile boolean sumsFloats;
 
   QueryStatement(
-      CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
+      String redactedText,
+      CheckedStatement statement,
+      Query query,
+      Catalog catalog,
+      Editions editions,
+      int sizeBytes) {
+    this.redactedText = redactedText;
     this.sizeBytes = sizeBytes;
     this.statement = statement;
     this.columns = query.columns();
@@ -59,6 +66,11 @@ final class QueryStatement implements PreparedStatement {
   @Override
   public Kind kind() {
     return statement.mode() == Mode.EXPLAIN ? Kind.READ : purpose.kind();
+  }
+
+  @Override
+  public String redactedText() {
+    return redactedText;
   }
 
   @Override

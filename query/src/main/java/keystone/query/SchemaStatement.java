@@ -10,7 +10,7 @@ import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
 
 /** A command that changes the catalog. The graph carries it out. */
-record SchemaStatement(SchemaCommand command) implements PreparedStatement {
+record SchemaStatement(String redactedText, SchemaCommand command) implements PreparedStatement {
   @Override
   public Kind kind() {
     return Kind.SCHEMA;

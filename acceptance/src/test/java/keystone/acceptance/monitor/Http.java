@@ -25,7 +25,7 @@ public record Http(SocketFactory sockets, int port, String host) {
     this(sockets, port, "127.0.0.1:" + port);
   }
 
-  Http(int port) {
+  public Http(int port) {
     this(SocketFactory.getDefault(), port);
   }
 

@@ -13,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
 import java.util.Objects;
+import keystone.proxy.access.Audit;
 import org.slf4j.event.KeyValuePair;
 
 /** Writes an event as a line of JSON, with any key-value pairs as fields, or as text. */
@@ -70,7 +71,10 @@ final class LogLines extends LayoutBase<ILoggingEvent> {
             event.getThreadName(),
             event.getLevel(),
             source(event),
-            event.getFormattedMessage(),
+            event.getFormattedMessage()
+                + (event.getKeyValuePairs() == null
+                    ? ""
+                    : " " + Audit.oneLine(event.getKeyValuePairs().toString())),
             error == null ? "" : ThrowableProxyUtil.asString(error));
   }
 

@@ -1,7 +1,10 @@
 package keystone.model.access;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -71,6 +74,28 @@ public record IdentityProvider(
         teamClaim,
         teams,
         defaultTeam);
+  }
+
+  /** As a client gives them. */
+  public Map<String, @Nullable Object> settings() {
+    Map<String, @Nullable Object> all = new LinkedHashMap<>();
+    all.put("issuer", issuer);
+    all.put("audience", audience);
+    all.put("jwksUri", jwksUri);
+    all.put("userClaim", userClaim);
+    all.put("rolesClaim", rolesClaim);
+    all.put("roles", byValue(roles));
+    all.put("teamClaim", teamClaim);
+    all.put("teams", byValue(teams));
+    all.put("defaultTeam", defaultTeam);
+    return all;
+  }
+
+  private static Map<String, List<String>> byValue(List<Mapping> mappings) {
+    Map<String, List<String>> all = new LinkedHashMap<>();
+    mappings.forEach(
+        each -> all.computeIfAbsent(each.value, _ -> new ArrayList<>()).add(each.gives));
+    return all;
   }
 
   private static Stream<String> given(List<Mapping> mappings, Collection<String> claimed) {

@@ -2,6 +2,7 @@ package keystone.model.column;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.io.ByteReader;
@@ -42,6 +43,15 @@ public final class VertexColumn implements Column {
   /** Whether all rows share a label and have integer keys, so that a key alone identifies each. */
   public boolean isPlain() {
     return labels == null && texts == null;
+  }
+
+  /** Gives each label at least once, and only once if all rows share it. No row may be null. */
+  public void forEachLabel(IntConsumer each) {
+    for (int row = 0; row < (labels == null ? Math.min(1, size()) : size()); row++) {
+      if (row == 0 || label(row) != label(row - 1)) {
+        each.accept(label(row));
+      }
+    }
   }
 
   /** Each row's {@link VertexId#key()}. The array changes when the column grows. */

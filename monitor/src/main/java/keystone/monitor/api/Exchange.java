@@ -21,8 +21,12 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.monitor.http.Reply;
 import keystone.monitor.http.Site;
+import keystone.monitor.http.Visitors;
+import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.bolt.Extras;
 import keystone.proxy.bolt.MeteredBuffer;
+import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.PreparedStatement;
@@ -63,9 +67,6 @@ final class Exchange {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (fields.get("impersonatedUser") != null) {
-      throw KeystoneException.unsupported("Impersonation");
-    }
   }
 
   static Reply failure(KeystoneException failure) {
@@ -87,7 +88,13 @@ final class Exchange {
     return valueBytes;
   }
 
-  TransactionOptions options() {
+  Transaction begin(Database database, Identity own) {
+    return database.begin(
+        options().from(Visitors.clientOf(request)),
+        Extras.actor(database, own, fields.get("impersonatedUser"), request.clientHost()));
+  }
+
+  private TransactionOptions options() {
     String mode =
         String.valueOf(Objects.requireNonNullElse(fields.get("accessMode"), "write"))
             .toLowerCase(Locale.ROOT);

@@ -15,7 +15,6 @@ import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Transaction;
-import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +47,13 @@ final class OpenTransaction {
       Map<String, OpenTransaction> all,
       ProxyLoop proxyLoop,
       Identity owner,
-      TransactionOptions options,
+      Transaction transaction,
       MemoryBudget.Account memory) {
     this.all = all;
     this.proxyLoop = proxyLoop;
     this.owner = owner;
     this.memory = memory;
-    this.transaction = proxyLoop.begin(options, owner);
+    this.transaction = transaction;
   }
 
   /** Any thread may ask. */
@@ -63,7 +62,7 @@ final class OpenTransaction {
   }
 
   boolean belongsTo(Identity identity) {
-    return owner.equals(identity);
+    return identity.continues(owner);
   }
 
   /** Runs the request's statement, if it has one. Any failure of that ends the transaction. */

@@ -126,7 +126,7 @@ public final class QueryApi implements Site {
       request.ended().thenRunAsync(() -> memory.shrinkTo(0), proxyLoop.loop());
       Exchange exchange = new Exchange(request, proxyLoop.loop(), memory);
       if (path.group("tx") == null) {
-        try (Transaction alone = proxyLoop.begin(exchange.options(), identity)) {
+        try (Transaction alone = exchange.begin(proxyLoop, identity)) {
           return exchange.runAndCommit(alone);
         }
       }
@@ -138,7 +138,7 @@ public final class QueryApi implements Site {
                   open,
                   proxyLoop,
                   identity,
-                  exchange.options(),
+                  exchange.begin(proxyLoop, identity),
                   budget.open(proxyLoop.teamOf(identity)));
       if (transaction == null || !transaction.belongsTo(identity)) {
         return Exchange.refusal(

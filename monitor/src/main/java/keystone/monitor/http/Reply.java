@@ -20,8 +20,8 @@ public record Reply(
 
   public static HttpResponseStatus statusOf(KeystoneException failure) {
     return switch (failure.code()) {
-      case UNAUTHORIZED, SIGN_IN_EXPIRED -> HttpResponseStatus.UNAUTHORIZED;
-      case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+      case UNAUTHORIZED, SIGN_IN_EXPIRED, TOKEN_EXPIRED -> HttpResponseStatus.UNAUTHORIZED;
+      case FORBIDDEN, PASSWORD_EXPIRED -> HttpResponseStatus.FORBIDDEN;
       case DATABASE_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       default ->
           failure.code().isTransient()

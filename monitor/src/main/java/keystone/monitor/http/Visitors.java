@@ -11,6 +11,7 @@ import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Origins;
 import keystone.proxy.transaction.Database;
+import keystone.proxy.transaction.TransactionOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Visitors(Origins origins, boolean exposed) {
   private static final String BASIC = "Basic ";
+  private static final String BEARER = "Bearer ";
+
+  public static TransactionOptions.Client clientOf(Site.Request request) {
+    return new TransactionOptions.Client(
+        request.clientHost(), request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+  }
 
   private void requireAdmittedOrigin(HttpHeaders headers) {
     if (!origins.admit(headers)) {
@@ -42,17 +49,21 @@ public record Visitors(Origins origins, boolean exposed) {
 
   /** Signs in through what checks Bolt's credentials. */
   Identity signIn(HttpHeaders headers, Function<Map<String, @Nullable Object>, Identity> door) {
-    String header = headers.get(HttpHeaderNames.AUTHORIZATION);
-    String[] parts = header == null ? new String[0] : decode(header).split(":", 2);
-    Identity identity =
-        door.apply(
-            parts.length < 2
-                ? Map.of()
-                : Map.of("scheme", "basic", "principal", parts[0], "credentials", parts[1]));
+    Identity identity = door.apply(credentialsIn(headers.get(HttpHeaderNames.AUTHORIZATION)));
     if (exposed && identity.equals(Identity.ANONYMOUS)) {
       throw unauthorized();
     }
     return identity;
+  }
+
+  private static Map<String, @Nullable Object> credentialsIn(@Nullable String header) {
+    if (header != null && header.startsWith(BEARER)) {
+      return Map.of("scheme", "bearer", "credentials", header.substring(BEARER.length()));
+    }
+    String[] parts = header == null ? new String[0] : decode(header).split(":", 2);
+    return parts.length < 2
+        ? Map.of()
+        : Map.of("scheme", "basic", "principal", parts[0], "credentials", parts[1]);
   }
 
   private static String decode(String header) {

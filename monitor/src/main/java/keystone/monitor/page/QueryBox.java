@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.monitor.http.Site;
+import keystone.monitor.http.Visitors;
 import keystone.proxy.access.Identity;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Transaction;
@@ -40,7 +41,7 @@ final class QueryBox {
   /** Blocks a fiber of the proxyLoop. */
   static Answer run(ProxyLoop proxyLoop, Identity identity, Site.Request request) {
     String text = Json.text(request.body(), "statement");
-    Transaction transaction = proxyLoop.begin(OPTIONS, identity);
+    Transaction transaction = proxyLoop.begin(OPTIONS.from(Visitors.clientOf(request)), identity);
     try (transaction) {
       request
           .abandoned()

@@ -6,18 +6,27 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.spi.LoggingEventBuilder;
 
-/** Writes administrative changes to the proxy's log, under the name {@code Audit}. */
+/** Writes the audit trail to the proxy's log, under the name {@code Audit}. */
 public final class Audit {
   private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
 
   private Audit() {}
 
   public static void record(Identity actor, String action) {
-    LOG.atInfo()
-        .addKeyValue("user", actor)
-        .addKeyValue("team", actor.team())
-        .log("{}", oneLine(actor + " " + action));
+    line("change", actor).log("{}", oneLine(actor + " " + action));
+  }
+
+  static LoggingEventBuilder line(String event, Identity actor) {
+    LoggingEventBuilder line =
+        LOG.atInfo()
+            .addKeyValue("event", event)
+            .addKeyValue("user", actor)
+            .addKeyValue("team", actor.team());
+    return actor.credential() instanceof Identity.Impersonation(Identity by)
+        ? line.addKeyValue("impersonator", by)
+        : line;
   }
 
   /** Makes a change, and records its actions if it was made, or may have been. */

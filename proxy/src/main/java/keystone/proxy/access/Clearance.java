@@ -1,5 +1,7 @@
 package keystone.proxy.access;
 
+import static keystone.proxy.access.Rights.forbidden;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.query.graph.Visibility;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's rights, and all that it has needed them for, so that other rights can be held
@@ -30,6 +33,9 @@ public final class Clearance {
   private final Map<Object, Need> needs = new LinkedHashMap<>(0);
 
   private Principal principal = Principal.UNLIMITED;
+
+  /** Null while nothing is audited. */
+  @Nullable AuditedAccess audited;
 
   /** For a request that is no transaction. Throws if the identity no longer holds. */
   public static Clearance of(Identity identity, Catalog catalog) {
@@ -127,6 +133,13 @@ public final class Clearance {
   /** Starts a read of the part of a graph that the user may see. */
   public Read open(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
     read.add(spec, input);
+    Read visible = openVisible(graph, spec, input, guess);
+    return audited == null
+        ? visible
+        : audited.reading(spec, input, visible, visibility(graph.catalog()));
+  }
+
+  private Read openVisible(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
     if (principal.readsAll) {
       return graph.openUnfiltered(spec, input, guess);
     }
@@ -134,9 +147,5 @@ public final class Clearance {
     return new ReadFilter(
             principal.graph(catalog), catalog, graph::openUnfiltered, graph::checkpoint)
         .open(spec, input, guess);
-  }
-
-  static KeystoneException forbidden(String what) {
-    return new KeystoneException(ErrorCode.FORBIDDEN, "This user may not " + what);
   }
 }

@@ -17,6 +17,7 @@ public final class Doorkeeper {
   private static final int MAX_REMEMBERED = 100_000;
 
   private final boolean exposed;
+  private final BearerTokens tokens = new BearerTokens();
 
   /** A driver's pool opens many connections, and only the first pays for the slow hash. */
   private final Set<String> matched = ConcurrentHashMap.newKeySet();
@@ -60,6 +61,17 @@ public final class Doorkeeper {
   private static @Nullable User active(String name, Catalog catalog) {
     User user = catalog.user(name);
     return user == null || user.suspended() ? null : user;
+  }
+
+  /** Checks a bearer token. It may wait for the token's provider, so it must not run on a loop. */
+  public Identity signIn(String token, Catalog catalog) {
+    Identity identity = tokens.identify(token, catalog.access());
+    if (catalog.user(identity.user()) != null) {
+      throw new KeystoneException(
+          ErrorCode.UNAUTHORIZED,
+          "The token is refused: " + identity + " signs in with a password");
+    }
+    return identity;
   }
 
   private Identity anonymous(Catalog catalog) {

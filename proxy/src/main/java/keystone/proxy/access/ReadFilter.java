@@ -44,7 +44,7 @@ record ReadFilter(
       case ReadSpec.Fetch _ ->
           open(spec, input, guess, graph.labelsOf(input.vertices()), Shown.EMPTY, Shown.EMPTY);
       case ReadSpec.Scan scan when UniqueEntries.isEntry(scan.label()) ->
-          throw Clearance.forbidden(
+          throw Rights.forbidden(
               "read a constraint's entries, since parts of the graph are hidden from it");
       case ReadSpec.Scan scan ->
           open(spec, input, guess, graph.label(scan.label()), Shown.EMPTY, Shown.EMPTY);

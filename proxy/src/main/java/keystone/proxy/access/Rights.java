@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.access.AccessPolicy;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
@@ -78,10 +80,23 @@ record Rights(
       // Someone must be able to take a denial back.
       denied.removeIf(denial -> denial.action().scope() != Action.Scope.GRAPH);
     }
-    if (denied.stream().anyMatch(denial -> denial.action().includes(Action.ACCESS))) {
-      denied.add(Privilege.of(Action.ALL_GRAPH_PRIVILEGES));
-    }
-    return new Rights(roles, granted, denied, limited, labels, types, false);
+    Rights rights = new Rights(roles, granted, denied, limited, labels, types, false);
+    return rights.allows(Action.ACCESS) ? rights : rights.denying(Action.ALL_GRAPH_PRIVILEGES);
+  }
+
+  Rights denying(Action action) {
+    return new Rights(
+        roles,
+        granted,
+        AccessPolicy.with(denied, Privilege.of(action), true),
+        limited,
+        labels,
+        types,
+        mustChangePassword);
+  }
+
+  static KeystoneException forbidden(String what) {
+    return new KeystoneException(ErrorCode.FORBIDDEN, "This user may not " + what);
   }
 
   /** For an action that is on no particular element or user. */

@@ -1,5 +1,7 @@
 package keystone.proxy.access;
 
+import java.util.List;
+import keystone.model.catalog.Catalog;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.runtime.Loop;
@@ -14,10 +16,21 @@ public final class RightsNews {
   /** Every change of users that was acknowledged before this time has reached the process. */
   long askedNanos;
 
+  private List<AuditRule> rules = List.of();
+  private long rulesVersion = -1;
+
   public RightsNews(Loop loop, DirectoryAccess directory, TeamLedger teams) {
     this.loop = loop;
     this.directory = directory;
     this.teams = teams;
     this.askedNanos = loop.nowNanos();
+  }
+
+  List<AuditRule> auditRules(Catalog latest) {
+    if (rulesVersion != latest.version()) {
+      rulesVersion = latest.version();
+      rules = AuditRule.of(latest);
+    }
+    return rules;
   }
 }

@@ -2,6 +2,7 @@ package keystone.proxy.access;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
@@ -22,6 +23,7 @@ public final class RightsWatch {
   private final RightsNews news;
   private final Lifeline lifeline;
   private final Identity identity;
+  private final AuditTrail trail;
   private final boolean signedIn;
   private long heardNanos;
   private long catalogVersion = -1;
@@ -29,7 +31,8 @@ public final class RightsWatch {
   private @Nullable User userAsLeft;
 
   /** Every earlier change comes with the transaction's snapshot. */
-  public RightsWatch(RightsNews news, Lifeline lifeline, Identity identity) {
+  public RightsWatch(RightsNews news, Lifeline lifeline, Identity identity, AuditTrail trail) {
+    this.trail = trail;
     this.news = news;
     this.lifeline = lifeline;
     this.identity = identity;
@@ -51,6 +54,8 @@ public final class RightsWatch {
       if (!changedOwnUser || !Objects.equals(latest.user(identity.user()), userAsLeft)) {
         clearance.renew(news.principals.of(identity, latest), latest);
       }
+      List<AuditRule> rules = news.auditRules(latest);
+      clearance.audited = rules.isEmpty() ? null : new AuditedAccess(rules, trail);
       news.teams.refresh();
       catalogVersion = latest.version();
     }

@@ -70,7 +70,7 @@ public record SchemaRights(Clearance clearance, Graph graph) {
           rights ->
               rights.allowsAll(List.of(Action.CREATE, Action.TRAVERSE, Action.READ), element));
       if (action == Action.CREATE_CONSTRAINT && !seesAll(onEdges, name, properties)) {
-        throw Clearance.forbidden(
+        throw Rights.forbidden(
             "constrain " + element + ", since some of them can be hidden from it");
       }
     }

@@ -89,11 +89,7 @@ final class Touched {
   }
 
   private void addLabels(VertexColumn vertices) {
-    for (int row = 0; row < vertices.size(); row++) {
-      if (row == 0 || vertices.label(row) != vertices.label(row - 1)) {
-        addLabel(vertices.label(row));
-      }
-    }
+    vertices.forEachLabel(this::addLabel);
   }
 
   private static Stream<Integer> tokens(BitSet noted, Tokens all) {

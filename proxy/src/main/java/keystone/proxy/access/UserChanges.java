@@ -141,7 +141,7 @@ public final class UserChanges implements Users {
   @Override
   public void changeOwnPassword(String old, String password) {
     if (!actor.gavePasswordOf(actor.user())) {
-      throw Clearance.forbidden("change a password, since it did not sign in with it");
+      throw Rights.forbidden("change a password, since it did not sign in with it");
     }
     String stored = existing(actor.user()).passwordHash();
     if (!hashers.call(() -> Passwords.matches(old, stored), lifeline)) {
@@ -190,9 +190,7 @@ public final class UserChanges implements Users {
   private AccountEdit edit(String name, @Nullable User old, @Nullable User user, String action) {
     if ((old != null && old.roles().contains(Role.ADMIN))
         || (user != null && user.roles().contains(Role.ADMIN))) {
-      rights.require(
-          "change an administrator",
-          own -> own.allows(Action.ALL_DBMS_PRIVILEGES) || own.roles().contains(Role.ADMIN));
+      rights.require(Action.ALL_DBMS_PRIVILEGES, "change an administrator");
     }
     return new AccountEdit(new SessionCommand.ReplaceUser(name, old, user), action);
   }

@@ -84,13 +84,9 @@ final class VisibleGraph implements Visibility {
   }
 
   Shown labelsOf(VertexColumn vertices) {
-    Shown all = Shown.EMPTY;
-    for (int row = 0; row < vertices.size(); row++) {
-      if (row == 0 || vertices.label(row) != vertices.label(row - 1)) {
-        all = all.or(label(vertices.label(row)));
-      }
-    }
-    return all;
+    Shown[] all = {Shown.EMPTY};
+    vertices.forEachLabel(label -> all[0] = label(label).or(all[0]));
+    return all[0];
   }
 
   /** The marks that {@link #ofVertex} may look at, in ascending order. */
@@ -106,6 +102,11 @@ final class VisibleGraph implements Visibility {
   @Override
   public boolean showsSomeVertices(int label) {
     return !label(label).hidesAll();
+  }
+
+  @Override
+  public boolean showsOnSomeVertices(int label, int property) {
+    return showsSomeVertices(label) && !label(label).never(property);
   }
 
   @Override

@@ -8,11 +8,13 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
+import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.value.EdgeValue;
 import keystone.query.graph.WriteGuard;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /** Holds each write of a transaction, and each name that it makes, against its current rights. */
 public final class WriteRights implements WriteGuard {
@@ -26,24 +28,24 @@ public final class WriteRights implements WriteGuard {
 
   @Override
   public void creating(VertexId vertex, PropertyMap row) {
-    if (isFree(vertex)) {
+    int key = catalog.get().keyProperty(vertex.label());
+    PropertyMap written = key == Catalog.UNKNOWN ? row : row.with(key, true);
+    if (isFree(vertex, written)) {
       return;
     }
     String carrier = carrierOf(vertex);
     List<String> labels = LabelMarks.labelsOf(vertex.label(), row, catalog.get());
     for (String label : labels.isEmpty() ? List.of(carrier) : labels) {
       if (!allows(Action.CREATE, carrier, label)) {
-        throw Clearance.forbidden("create " + Element.vertex(label));
+        throw Rights.forbidden("create " + Element.vertex(label));
       }
     }
-    int key = catalog.get().keyProperty(vertex.label());
-    requireSettable(
-        Element.vertex(carrier, labels), key == Catalog.UNKNOWN ? row : row.with(key, true));
+    requireSettable(Element.vertex(carrier, labels), written);
   }
 
   @Override
   public void creating(EdgeValue edge) {
-    if (!isFree(edge)) {
+    if (!isFree(edge, edge.properties())) {
       require(Action.CREATE, elementOf(edge));
       requireSettable(elementOf(edge), edge.properties());
     }
@@ -52,36 +54,36 @@ public final class WriteRights implements WriteGuard {
   @Override
   public void updating(
       VertexId vertex, Function<VertexId, List<String>> labels, PropertyMap patch) {
-    if (!isFree(vertex)) {
+    if (!isFree(vertex, patch)) {
       requireUpdatable(elementOf(vertex, labels), patch);
     }
   }
 
   @Override
   public void updating(EdgeValue edge, PropertyMap patch) {
-    if (!isFree(edge)) {
+    if (!isFree(edge, patch)) {
       requireUpdatable(elementOf(edge), patch);
     }
   }
 
   @Override
   public void relabelling(VertexId vertex, String label, boolean present) {
-    if (!isFree(vertex)
+    if (!isFree(vertex, PropertyMap.EMPTY)
         && !allows(present ? Action.SET_LABEL : Action.REMOVE_LABEL, carrierOf(vertex), label)) {
-      throw Clearance.forbidden((present ? "set" : "remove") + " the label '" + label + "'");
+      throw Rights.forbidden((present ? "set" : "remove") + " the label '" + label + "'");
     }
   }
 
   @Override
   public void deleting(VertexId vertex, Function<VertexId, List<String>> labels) {
-    if (!isFree(vertex)) {
+    if (!isFree(vertex, null)) {
       require(Action.DELETE, elementOf(vertex, labels));
     }
   }
 
   @Override
   public void deleting(EdgeValue edge) {
-    if (!isFree(edge)) {
+    if (!isFree(edge, null)) {
       require(Action.DELETE, elementOf(edge));
     }
   }
@@ -116,7 +118,7 @@ public final class WriteRights implements WriteGuard {
         if (rights()
             .elements()
             .noneMatch(element -> rights().allows(Action.SET_PROPERTY, element, property))) {
-          throw Clearance.forbidden("set the property '" + property + "'");
+          throw Rights.forbidden("set the property '" + property + "'");
         }
       }
     }
@@ -127,7 +129,7 @@ public final class WriteRights implements WriteGuard {
     if (!allows(Action.CREATE, carrier, label)
         && !allows(
             carrier.equals(label) ? Action.REMOVE_LABEL : Action.SET_LABEL, carrier, label)) {
-      throw Clearance.forbidden("write the label '" + label + "'");
+      throw Rights.forbidden("write the label '" + label + "'");
     }
   }
 
@@ -137,7 +139,7 @@ public final class WriteRights implements WriteGuard {
         && rights()
             .properties()
             .noneMatch(any -> rights().allows(Action.SET_PROPERTY, element, any))) {
-      throw Clearance.forbidden("set properties of " + element);
+      throw Rights.forbidden("set properties of " + element);
     }
     requireSettable(element, patch);
   }
@@ -146,14 +148,14 @@ public final class WriteRights implements WriteGuard {
     for (int i = 0; i < properties.size(); i++) {
       String name = catalog.get().properties().name(properties.keyAt(i));
       if (!LabelMarks.isHidden(name) && !rights().allows(Action.SET_PROPERTY, element, name)) {
-        throw Clearance.forbidden("set the property '" + name + "' of " + element);
+        throw Rights.forbidden("set the property '" + name + "' of " + element);
       }
     }
   }
 
   private void require(Action action, Element element) {
     if (!rights().allows(action, element, null)) {
-      throw Clearance.forbidden(action.words().toLowerCase(Locale.ROOT) + " " + element);
+      throw Rights.forbidden(action.words().toLowerCase(Locale.ROOT) + " " + element);
     }
   }
 
@@ -161,13 +163,21 @@ public final class WriteRights implements WriteGuard {
     return rights().allows(action, Element.vertex(carrier, List.of(label)), null);
   }
 
-  /** Notes the write, and returns whether it needs no check. */
-  private boolean isFree(VertexId vertex) {
+  /**
+   * Notes a write of some properties, or with null of all, and returns whether it needs no check.
+   */
+  private boolean isFree(VertexId vertex, @Nullable PropertyMap properties) {
+    if (clearance.audited != null) {
+      clearance.audited.writing(Target.NODE, vertex.label(), properties);
+    }
     clearance.written.addLabel(vertex.label());
     return clearance.principal().writesAll;
   }
 
-  private boolean isFree(EdgeValue edge) {
+  private boolean isFree(EdgeValue edge, @Nullable PropertyMap properties) {
+    if (clearance.audited != null) {
+      clearance.audited.writing(Target.RELATIONSHIP, edge.type(), properties);
+    }
     clearance.written.addType(edge.type());
     return clearance.principal().writesAll;
   }

@@ -319,6 +319,7 @@ public final class Attempt implements Graph {
     CatalogLimits.check(names, services.directory().latestCatalog());
     services.directory().call(names, lifeline).orThrow();
     catalog = services.directory().latestCatalog();
+    caller.reviewRights();
     if (draft != null) {
       draft.learnNames(catalog);
     }

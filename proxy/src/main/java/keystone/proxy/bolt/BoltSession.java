@@ -57,6 +57,7 @@ final class BoltSession {
   private State state = State.AWAITING_HELLO;
   private @Nullable TransactionBlock transaction;
   private Identity identity = Identity.ANONYMOUS;
+  private TransactionOptions.Client sender = TransactionOptions.Client.UNKNOWN;
   private Warnings warnings;
   private Loop.Timer signInDeadline;
   private long beganNanos;
@@ -220,6 +221,9 @@ final class BoltSession {
     if (!version.hasLogon()) {
       signInWith(hello.extra());
     }
+    sender =
+        new TransactionOptions.Client(
+            client.host(), hello.extra().get("user_agent") instanceof String agent ? agent : "");
     warnings = warnings.with(hello.extra());
     routingTable.greet(database, hello);
     state = version.hasLogon() ? State.AWAITING_LOGON : State.READY;
@@ -300,12 +304,13 @@ final class BoltSession {
   }
 
   private TransactionBlock begin(Mode mode, Map<String, @Nullable Object> extra) {
-    TransactionOptions options = Extras.options(extra);
+    TransactionOptions options = Extras.options(extra).from(sender);
+    Identity actor = Extras.actor(database, identity, extra.get("imp_user"), sender.host());
     ResultStream.Outlet outlet =
         new ResultStream.Outlet(
             client, loop, setAsideMemory, warnings.with(extra), Extras.database(extra));
     beganNanos = loop.nowNanos();
-    transaction = new TransactionBlock(mode, () -> database.begin(options, identity), outlet);
+    transaction = new TransactionBlock(mode, () -> database.begin(options, actor), outlet);
     return transaction;
   }
 

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.access.Identity;
+import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.TransactionOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +24,7 @@ public final class Extras {
 
   /** The name under which the client asks for the one database. */
   public static String database(Map<String, @Nullable Object> extra) {
-    if (extra.get("imp_user") != null) {
-      throw KeystoneException.unsupported("Impersonation");
-    }
+
     if (!(extra.get("db") instanceof String name) || name.isEmpty()) {
       return DATABASE;
     }
@@ -34,6 +34,16 @@ public final class Extras {
           "There is no database '" + name + "'. A cluster holds one graph, named " + DATABASE);
     }
     return name;
+  }
+
+  /** Whom a transaction acts as, given the user that its client asks to impersonate, if any. */
+  public static Identity actor(
+      Database database, Identity own, @Nullable Object impersonated, String host) {
+    return switch (impersonated) {
+      case null -> own;
+      case String user -> database.impersonate(own, user, host);
+      default -> throw Request.invalid("The user to impersonate must be given as a string");
+    };
   }
 
   /** Whether a BEGIN only frames auto-commit statements. */

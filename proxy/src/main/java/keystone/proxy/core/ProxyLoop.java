@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import keystone.model.ErrorCode;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.RightsNews;
+import keystone.proxy.access.SignInLog;
 import keystone.proxy.admission.Admission;
 import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.attempt.GraphServices;
@@ -77,7 +78,8 @@ public final class ProxyLoop implements Database {
     ManagementServices management =
         new ManagementServices(
             loop, directory, this::administer, refresher, process.roster(), process.hashers());
-    signIns = new SignIns(management, watchdog, process.doorkeeper(), process.signIns());
+    signIns =
+        new SignIns(management, watchdog, process.doorkeeper(), process.signIns(), new SignInLog());
     services =
         new TransactionServices(
             graph,
@@ -106,6 +108,11 @@ public final class ProxyLoop implements Database {
   public Identity signIn(
       Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
     return signIns.signIn(credentials, host, hasLeft);
+  }
+
+  @Override
+  public Identity impersonate(Identity own, String user, String host) {
+    return signIns.impersonate(own, user, host);
   }
 
   @Override

@@ -14,6 +14,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Clearance;
+import keystone.proxy.access.PolicyChanges;
 import keystone.proxy.access.RoleChanges;
 import keystone.proxy.access.SchemaRights;
 import keystone.proxy.access.TeamChanges;
@@ -35,6 +36,7 @@ import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Management;
 import keystone.query.graph.OpenTransaction;
+import keystone.query.graph.Policies;
 import keystone.query.graph.Roles;
 import keystone.query.graph.Teams;
 import keystone.query.graph.Users;
@@ -129,6 +131,12 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   public Users users() {
     return new UserChanges(
         caller.identity(), rights(), services.hashers(), caller.lifeline(), this);
+  }
+
+  @Override
+  public Policies policies() {
+    rights().require(Action.ALL_DBMS_PRIVILEGES, "manage identity providers or the audit");
+    return new PolicyChanges(this);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
+import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.RightsWatch;
 import keystone.proxy.admission.TransactionMeter;
@@ -60,7 +61,11 @@ final class AttemptSeries {
   /** Null until it writes. */
   private @Nullable LockEscalation locks;
 
-  AttemptSeries(TransactionServices services, TransactionOptions options, Identity identity) {
+  AttemptSeries(
+      TransactionServices services,
+      TransactionOptions options,
+      Identity identity,
+      AuditTrail audit) {
     this.services = services;
     this.graph = services.graph();
     this.checkpoint = options.checkpoint();
@@ -77,7 +82,7 @@ final class AttemptSeries {
             services.management(),
             identity,
             lifeline,
-            new RightsWatch(services.rights(), lifeline, identity),
+            new RightsWatch(services.rights(), lifeline, identity, audit),
             new AdministrativeCalls(options.readOnly()),
             new LastingEffects());
     this.history = new History(client.calls());

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TeamAccount;
 import keystone.wire.directory.KnownProxy;
@@ -22,6 +23,11 @@ public interface Database {
    * @param host where the client connects from
    */
   Identity signIn(Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft);
+
+  /** The identity of a client's transaction as another user. It may block the calling fiber. */
+  default Identity impersonate(Identity own, String user, String host) {
+    throw KeystoneException.unsupported("Impersonation here");
+  }
 
   /** The team that a connection's buffers count against, if any. */
   default @Nullable TeamAccount teamOf(Identity identity) {

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.AttemptMode;
@@ -32,11 +33,13 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private final TransactionOptions options;
   private final Identity identity;
   private final AttemptSeries attempts;
+  private final AuditTrail audit;
   private final Forecast forecast;
   private final Lifeline lifeline;
   private final History history;
   private final long number;
   private String text = "";
+  private String redactedText = "";
   private @Nullable ProxyBatches batches;
   private @Nullable KeystoneException explained;
   private boolean wroteData;
@@ -49,7 +52,8 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     this.loop = services.graph().loop();
     this.options = options;
     this.identity = identity;
-    this.attempts = new AttemptSeries(services, options, identity);
+    this.audit = new AuditTrail(identity, options.client().host(), this::id);
+    this.attempts = new AttemptSeries(services, options, identity, audit);
     this.forecast = new Forecast(services.habits());
     this.lifeline = attempts.lifeline;
     this.history = attempts.history;
@@ -58,11 +62,13 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   @Override
   public PreparedStatement prepare(String text) {
+    identity.requireUnexpired(loop);
     lifeline.check();
     PreparedStatement statement =
         services.planning().prepare(text, services.graph().directory().latestCatalog(), lifeline);
     // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
+    redactedText = statement.redactedText();
     return statement;
   }
 
@@ -94,6 +100,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       if (attempts.hasChanges()) {
         attempts.untilItHolds(new TransactionCommit(attempts)::publish);
       }
+      audit.committed();
     } catch (KeystoneException e) {
       throw explain(e);
     }
@@ -108,6 +115,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   public KeystoneException explain(KeystoneException failure) {
     if (!failure.equals(explained)) {
       explained = attempts.client.effects().explain(failure);
+      audit.failed(explained);
       if (batches != null) {
         explained = batches.report(explained);
       }
@@ -143,6 +151,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   public void close() {
     if (!closed) {
       closed = true;
+      audit.closed();
       attempts.close();
       services.open().remove(number);
       long nanos = loop.nowNanos() - lifeline.startNanos();
@@ -179,6 +188,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       Map<String, @Nullable Object> parameters,
       RowSink sink,
       boolean autoCommit) {
+    audit.beginStatement(redactedText);
     allow(statement.kind());
     boolean writes = StatementRun.writes(statement);
     TransactionCommit commit = autoCommit && writes ? new TransactionCommit(attempts) : null;
@@ -203,6 +213,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     }
     services.outcomes().lateEdges += writes ? summary.lateEdges() : 0;
     if (commit != null) {
+      audit.committed();
       summary = commit.complete(summary);
     } else if (!autoCommit) {
       attempts.expectClient();
@@ -258,6 +269,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     ProxyTransaction batch = new ProxyTransaction(services, options, identity);
     batch.attempts.meter.continueStatement();
     batch.text = text;
+    batch.redactedText = redactedText;
     return batch;
   }
 }

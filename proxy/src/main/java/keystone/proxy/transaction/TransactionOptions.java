@@ -3,6 +3,7 @@ package keystone.proxy.transaction;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis how long the transaction may last, or {@link #DEFAULT_TIMEOUT}
  */
 public record TransactionOptions(
-    boolean readOnly, long timeoutMillis, Map<String, ? extends @Nullable Object> metadata) {
+    boolean readOnly,
+    long timeoutMillis,
+    Map<String, ? extends @Nullable Object> metadata,
+    Client client) {
+  /** Where a client connects from, and what it calls itself. */
+  public record Client(String host, String agent) {
+    public static final Client UNKNOWN = new Client("", "");
+    private static final int MAX_AGENT_CHARS = 200;
+
+    public Client {
+      agent = Strings.cut(agent, MAX_AGENT_CHARS);
+    }
+  }
+
   /** Stands for the proxy's own setting. */
   public static final long DEFAULT_TIMEOUT = -1;
 
@@ -26,6 +40,15 @@ public record TransactionOptions(
   /** A transaction that reads a checkpoint cannot write. */
   public TransactionOptions {
     readOnly |= metadata.get(AS_OF) != null;
+  }
+
+  public TransactionOptions(
+      boolean readOnly, long timeoutMillis, Map<String, ? extends @Nullable Object> metadata) {
+    this(readOnly, timeoutMillis, metadata, Client.UNKNOWN);
+  }
+
+  public TransactionOptions from(Client sender) {
+    return new TransactionOptions(readOnly, timeoutMillis, metadata, sender);
   }
 
   /** The name of the checkpoint to read, if any. */

@@ -191,12 +191,13 @@ public final class Mutations {
     String carrier = execution.catalog().labels().name(vertex.label());
     PropertyMap patch = PropertyMap.EMPTY;
     for (String label : labels) {
-      guard.relabelling(vertex, label, present);
+
       if (entities.labels(vertex).contains(label) != present) {
         LabelMarks.requireNoKey(label, execution.catalog());
         patch =
             patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
       }
+      guard.relabelling(vertex, label, present);
     }
     if (patch.size() == 0) {
       writes.noteLock();

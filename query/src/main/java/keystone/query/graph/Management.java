@@ -38,6 +38,10 @@ public interface Management {
     throw KeystoneException.unsupported("Managing checkpoints here");
   }
 
+  default Policies policies() {
+    throw KeystoneException.unsupported("Managing sign-on and the audit here");
+  }
+
   default Roles roles() {
     throw KeystoneException.unsupported("Managing roles here");
   }

@@ -23,6 +23,11 @@ public interface Visibility {
     return true;
   }
 
+  /** False if the property can show on no vertex of the label. */
+  default boolean showsOnSomeVertices(int label, int property) {
+    return true;
+  }
+
   /** Whether all vertices of a label, or of any label, show, with all of these properties. */
   default boolean showsAllVertices(int label, int... properties) {
     return true;

@@ -21,6 +21,7 @@ public final class Procedures {
             FullTextProcedures.ALL,
             IndexProcedures.ALL,
             MetaProcedures.ALL,
+            PolicyProcedures.ALL,
             RoleProcedures.ALL,
             SchemaProcedures.ALL,
             SystemProcedures.ALL,

@@ -1,0 +1,56 @@
+package keystone.proxy.access;
+
+import java.util.BitSet;
+import java.util.List;
+import keystone.model.access.Action;
+import keystone.model.access.Privilege;
+import keystone.model.access.Privilege.Target;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Tokens;
+
+/**
+ * An audit rule, by the tokens of a catalog.
+ *
+ * @param tokens its types, or the identifying labels of the vertices that can have its label
+ * @param keyed those among them whose key is its property
+ */
+record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
+  /** Leaves out those about a property that nothing has. */
+  static List<AuditRule> of(Catalog catalog) {
+    return catalog.access().audited().stream()
+        .map(rule -> of(rule, catalog))
+        .filter(rule -> rule.source.property() == null || rule.property != Catalog.UNKNOWN)
+        .toList();
+  }
+
+  private static AuditRule of(Privilege rule, Catalog catalog) {
+    boolean onVertices = rule.target() == Target.NODE;
+    Tokens names = onVertices ? catalog.labels() : catalog.types();
+    BitSet tokens = new BitSet();
+    if (rule.name() == null) {
+      tokens.set(0, names.names().size());
+    } else if (names.token(rule.name()) != Catalog.UNKNOWN) {
+      tokens.set(names.token(rule.name()));
+    }
+    if (onVertices && rule.name() != null) {
+      LabelMarks.giving(rule.name(), names, catalog.properties())
+          .forEach(mark -> tokens.set(mark.carrier()));
+    }
+    int property =
+        rule.property() == null ? Catalog.UNKNOWN : catalog.properties().token(rule.property());
+    BitSet keyed = new BitSet();
+    catalog.keys().stream()
+        .filter(key -> onVertices && key.property() == property)
+        .forEach(key -> keyed.set(key.label()));
+    return new AuditRule(rule, tokens, keyed, property);
+  }
+
+  boolean is(Action action, Target target) {
+    return source.action() == action && source.target() == target;
+  }
+
+  boolean isOnWholeElements() {
+    return source.property() == null;
+  }
+}
