@@ -1,5 +1,5 @@
 package keystone.acceptance.access;
-import java.util.function.Supplier;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nimbusds.jose.JOSEException;
@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** An OpenID Connect provider on loopback, with one key at a time. */
 final class TestProvider implements AutoCloseable {
@@ -64,16 +65,18 @@ final class TestProvider implements AutoCloseable {
   }
 
   private void serve(String path, Supplier<String> json) {
-  server.createContext(path, exchange -> {
-    try (exchange) {
-      byte[] body = json.get().getBytes(UTF_8);
-      exchange.sendResponseHeaders(200, body.length);
-      exchange.getResponseBody().write(body);
-    }
-  });
-}
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            byte[] body = json.get().getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+  }
 
-@Override
+  @Override
   public void close() {
     server.stop(0);
   }

@@ -24,6 +24,7 @@ import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.RecentListings;
+import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
@@ -61,6 +62,7 @@ public final class ProxySession {
 
   private final Loop loop;
   private final TickLink link;
+  private final ProxyPost post;
   private final @Nullable Address boltAddress;
   private final LongSupplier oldestSnapshot;
   private final FailedJobs failedJobs;
@@ -102,6 +104,7 @@ public final class ProxySession {
       LongSupplier oldestSnapshot) {
     this.loop = loop;
     this.link = new TickLink(loop, network, members, new Replies());
+    this.post = new ProxyPost(loop, link::post, () -> session);
     this.boltAddress = boltAddress;
     this.oldestSnapshot = oldestSnapshot;
     failedJobs = new FailedJobs(loop);
@@ -206,6 +209,10 @@ public final class ProxySession {
     return submitted::abandon;
   }
 
+  public ProxyPost post() {
+    return post;
+  }
+
   /** Has the cluster's status show it. */
   public void report(FailedJobs.Failure failure) {
     failedJobs.add(failure);
@@ -304,6 +311,11 @@ public final class ProxySession {
         refused = true;
         LOG.error("The directory refuses this proxy: {}", reason);
       }
+    }
+
+    @Override
+    public void delivered(ProxyMail mail) {
+      post.receive(mail);
     }
 
     @Override

@@ -16,6 +16,7 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.ForwardedReply;
 import keystone.wire.directory.ForwardedTick;
+import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.TermReply;
@@ -53,6 +54,8 @@ final class TickLink implements Receiver {
     void refused(String reason);
 
     void leaderDisconnected();
+
+    default void delivered(ProxyMail mail) {}
 
     /** How long ago the tick for a version with this number was sent. */
     long ageNanos(long number);
@@ -166,6 +169,13 @@ final class TickLink implements Receiver {
     }
   }
 
+  /** It is dropped while no leader is known. */
+  void post(ProxyMail mail) {
+    if (leader != null) {
+      leader.peer.send(mail);
+    }
+  }
+
   /** Those that make a quorum with the leader, or as many of them as answer. */
   private List<Member> followersToAsk() {
     return leaderSeat == null ? List.of() : fellows(leaderSeat, member -> !member.debt.isOverdue());
@@ -213,6 +223,7 @@ final class TickLink implements Receiver {
       case ForwardedReply.TAG -> take(null, TickReply.read(body));
       case TermReply.TAG -> take(sender, TermReply.read(body));
       case WrongLevel.TAG -> listener.refused(loop.level().refuse(WrongLevel.read(body).active()));
+      case ProxyMail.TAG -> listener.delivered(ProxyMail.read(body));
       case Refusal.TAG -> listener.refused(Refusal.read(body).reason());
       default -> throw new FormatException("a session takes no message with the tag " + tag);
     }

@@ -26,6 +26,7 @@ import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.RetentionAge;
@@ -182,6 +183,7 @@ public final class Leader implements Receiver {
           checkpoints.receive(from, request);
         }
       }
+      case ProxyMail.TAG -> ticks.passOn(from, ProxyMail.read(body));
       case AdminRequest.TAG -> {
         AdminRequest request = AdminRequest.read(body);
         if (supportsLevel(from, request.levels()) && offersOnlyOwnNodes()) {

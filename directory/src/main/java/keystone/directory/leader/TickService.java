@@ -17,6 +17,7 @@ import keystone.wire.Peer;
 import keystone.wire.directory.DecisionUpdate;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.RecentListings;
+import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
@@ -231,6 +232,22 @@ final class TickService {
                 : DecisionUpdate.whole(state.version(), session.decisions()),
             state.outliers().after(heardVersion),
             state.values().after(heardVersion)));
+  }
+
+  /**
+   * Only between the connections of live sessions, and never so as to pile up before ticks'
+   * replies.
+   */
+  void passOn(Peer from, ProxyMail mail) {
+    Watch sender = watches.get(mail.from());
+    Watch receiver = watches.get(mail.to());
+    if (sender != null
+        && from.equals(sender.peer)
+        && receiver != null
+        && receiver.peer != null
+        && !Deltas.isStillSending(receiver.peer)) {
+      receiver.peer.send(mail);
+    }
   }
 
   void disconnected(Peer peer) {

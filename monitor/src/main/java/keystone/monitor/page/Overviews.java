@@ -11,6 +11,8 @@ import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TeamUsage;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.system.Administration;
+import keystone.query.PreparedStatement;
+import keystone.query.graph.StatementCost;
 import keystone.runtime.Durations;
 import keystone.runtime.Fiber;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Overviews(ProxyServer proxy, Surveyor surveyor) {
   private static final int TEAMS_SHOWN = 10;
+  private static final int STATEMENTS_SHOWN = 20;
 
   /**
    * One refresh of the page.
@@ -33,6 +36,7 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
       List<IndexRow> indexes,
       Latency latency,
       List<TeamUsage> teams,
+      List<StatementCost> statements,
       @Nullable Survey cluster) {}
 
   record IndexRow(String name, String on, int percent) {}
@@ -46,15 +50,22 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
     try (Administration administration = proxyLoop.administer()) {
       catalog = administration.catalog();
     }
-    boolean admin =
-        Clearance.of(identity, catalog).uses(Action.ALL_DBMS_PRIVILEGES, "see the cluster");
+    Clearance rights = Clearance.of(identity, catalog);
+    rights.admit(PreparedStatement.Kind.READ);
+    boolean admin = rights.uses(Action.ALL_DBMS_PRIVILEGES, "see the cluster");
     return new Overview(
         identity.user(),
-        catalog.declaredIndexes().stream().map(index -> index(index, catalog)).toList(),
+        catalog.declaredIndexes().stream()
+            .filter(_ -> rights.uses(Action.SHOW_INDEX, "see the indexes"))
+            .map(index -> index(index, catalog))
+            .toList(),
         latency(proxyLoop),
         proxy.teamUsage().stream()
             .filter(usage -> admin || usage.team().equals(identity.team()))
             .limit(TEAMS_SHOWN)
+            .toList(),
+        proxyLoop.statementCosts(admin ? null : identity.team()).stream()
+            .limit(STATEMENTS_SHOWN)
             .toList(),
         admin ? Fiber.await(surveyor.survey()) : null);
   }

@@ -3,7 +3,7 @@
 import { hasSignedIn, overview, Refusal, signIn } from "./api.js";
 import { showCluster, verdictOn } from "./cluster.js";
 import { bar, fill, find, html, table } from "./dom.js";
-import { count } from "./format.js";
+import { count, millis } from "./format.js";
 import { showLatency } from "./latency.js";
 import { showPartitions } from "./partitions.js";
 import "./query.js";
@@ -78,6 +78,10 @@ function show(now) {
   }
   showLatency(now.latency);
   fill("#teams", now.teams.length ? teamTable(now.teams) : html("p", "quiet", "No work yet."));
+  fill(
+    "#statements",
+    now.statements.length ? statementTable(now.statements) : html("p", "quiet", "No work yet."),
+  );
   fill("#indexes", now.indexes.length ? indexTable(now.indexes) : html("p", "quiet", "None."));
 }
 
@@ -100,6 +104,19 @@ function teamTable(teams) {
     count(team.refusals),
   ]);
   return table(["Team", "Cores now", "Statements", "Cold reads", "Refused"], rows, 2);
+}
+
+/** @param {StatementCost[]} costs */
+function statementTable(costs) {
+  const rows = costs.map((cost) => [
+    cost.team || "(everyone)",
+    html("code", "", cost.statement),
+    count(cost.calls),
+    millis(cost.cpuNanos / 1e6),
+    millis(cost.elapsedNanos / 1e6 / Math.max(1, cost.calls)),
+    count(cost.coldReads),
+  ]);
+  return table(["Team", "Statement", "Calls", "CPU in all", "Mean time", "Cold reads"], rows, 2);
 }
 
 /** @param {Overview["indexes"]} indexes */

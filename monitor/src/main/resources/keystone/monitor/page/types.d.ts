@@ -7,7 +7,17 @@ interface Overview {
   indexes: { name: string; on: string; percent: number }[];
   latency: Latency;
   teams: TeamUsage[];
+  statements: StatementCost[];
   cluster: Survey | null;
+}
+
+interface StatementCost {
+  team: string;
+  statement: string;
+  calls: number;
+  cpuNanos: number;
+  elapsedNanos: number;
+  coldReads: number;
 }
 
 interface Latency {

@@ -4,11 +4,14 @@ import static keystone.proxy.access.Rights.forbidden;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.access.Action;
+import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -124,6 +127,23 @@ public final class Clearance {
       needs.put(key, need);
     }
     return met;
+  }
+
+  /** Those on whom the user has a privilege, and itself. The transaction now needs that. */
+  public UserSet users(Action action, String self) {
+    Rights held = principal.rights;
+    boolean others = held.allows(action);
+    require(
+        action.words().toLowerCase(Locale.ROOT) + "s of those users any longer",
+        rights ->
+            Stream.concat(held.names(Target.USER), rights.names(Target.USER))
+                .allMatch(
+                    user -> rights.allowsOnUser(action, user) || !held.allowsOnUser(action, user)));
+    return new UserSet(
+        others,
+        Stream.concat(Stream.of(self), held.names(Target.USER))
+            .filter(user -> others != (user.equals(self) || held.allowsOnUser(action, user)))
+            .toList());
   }
 
   public Visibility visibility(Catalog catalog) {

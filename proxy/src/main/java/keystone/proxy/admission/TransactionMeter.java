@@ -67,6 +67,15 @@ public final class TransactionMeter implements Meter {
     return account;
   }
 
+  /** So far, here and in storage nodes. Writes count once they are paid for. */
+  public long cpuNanos() {
+    return cpuNanos;
+  }
+
+  public long coldReads() {
+    return coldReads;
+  }
+
   @Override
   public int badge() {
     return account.team().badge();

@@ -207,6 +207,10 @@ public final class Attempt implements Graph {
     return draft;
   }
 
+  public long memoryBytes() {
+    return memory.usedBytes();
+  }
+
   public boolean changesCatalog() {
     return draft != null && !draft.isEmpty();
   }

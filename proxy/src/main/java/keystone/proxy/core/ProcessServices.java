@@ -7,7 +7,7 @@ import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.locate.RecentValues;
-import keystone.proxy.management.Roster;
+import keystone.proxy.management.Activity;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Planning;
@@ -24,7 +24,7 @@ record ProcessServices(
     RelayChoice relays,
     MemoryBudget memory,
     TeamLedger teams,
-    Roster roster,
+    Activity activity,
     Departure departure,
     Workers hashers,
     Doorkeeper doorkeeper,

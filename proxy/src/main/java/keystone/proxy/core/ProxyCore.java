@@ -9,9 +9,10 @@ import keystone.proxy.access.SignInQueue;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
+import keystone.proxy.cluster.OtherProxies;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.locate.RecentValues;
-import keystone.proxy.management.Roster;
+import keystone.proxy.management.Activity;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Planning;
@@ -80,7 +81,7 @@ public final class ProxyCore {
             new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub.latestImage())),
-            new Roster(),
+            new Activity(home, new OtherProxies(hub)),
             new Departure(hub),
             hashers,
             new Doorkeeper(exposed),

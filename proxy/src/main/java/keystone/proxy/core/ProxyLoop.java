@@ -34,6 +34,7 @@ import keystone.proxy.transaction.TransactionOptions;
 import keystone.proxy.transaction.TransactionServices;
 import keystone.proxy.upkeep.BackgroundJobs;
 import keystone.proxy.waiting.Watchdog;
+import keystone.query.graph.StatementCost;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
 import keystone.wire.directory.KnownProxy;
@@ -73,11 +74,11 @@ public final class ProxyLoop implements Database {
     watchdog = new Watchdog(loop);
     admission =
         new Admission(loop, process.teams(), process.limits().runningPerLoop(), directory::refresh);
-    transactions = process.roster().newPage(loop);
+    transactions = process.activity().roster().newPage(loop);
     proxies = new ProxyList(process.hub(), directory, watchdog);
     ManagementServices management =
         new ManagementServices(
-            loop, directory, this::administer, refresher, process.roster(), process.hashers());
+            loop, directory, this::administer, refresher, process.activity(), process.hashers());
     signIns =
         new SignIns(management, watchdog, process.doorkeeper(), process.signIns(), new SignInLog());
     services =
@@ -175,6 +176,11 @@ public final class ProxyLoop implements Database {
 
   public Outcomes outcomes() {
     return outcomes;
+  }
+
+  /** One team's statements through this proxy, or with null all, the costliest first. */
+  public List<StatementCost> statementCosts(@Nullable String team) {
+    return process.activity().costs().list(team, loop.epochMillis());
   }
 
   public int openTransactions() {

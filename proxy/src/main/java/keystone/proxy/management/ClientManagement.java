@@ -19,6 +19,7 @@ import keystone.proxy.access.RoleChanges;
 import keystone.proxy.access.SchemaRights;
 import keystone.proxy.access.TeamChanges;
 import keystone.proxy.access.UserChanges;
+import keystone.proxy.access.UserSet;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
@@ -38,6 +39,7 @@ import keystone.query.graph.Management;
 import keystone.query.graph.OpenTransaction;
 import keystone.query.graph.Policies;
 import keystone.query.graph.Roles;
+import keystone.query.graph.StatementCost;
 import keystone.query.graph.Teams;
 import keystone.query.graph.Users;
 import keystone.wire.directory.Accounts;
@@ -105,10 +107,20 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   @Override
   public List<OpenTransaction> transactions() {
-    boolean all = rights().uses(Action.TRANSACTION_MANAGEMENT, "see other users' transactions");
-    return services.roster().list().stream()
-        .filter(open -> all || open.user().equals(caller.identity().user()))
-        .toList();
+    return services
+        .activity()
+        .transactions(
+            rights().users(Action.SHOW_TRANSACTION, caller.identity().user()), caller.lifeline());
+  }
+
+  @Override
+  public List<StatementCost> statementCosts() {
+    UserSet users = rights().users(Action.SHOW_TRANSACTION, caller.identity().user());
+    return services
+        .activity()
+        .costsOf(
+            users.others() && users.exceptions().isEmpty() ? null : caller.identity().team(),
+            caller.lifeline());
   }
 
   @Override
@@ -117,8 +129,12 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         List.of("terminate", id),
         () -> {
           boolean terminated =
-              transactions().stream().anyMatch(open -> open.id().equals(id))
-                  && services.roster().terminate(id);
+              services
+                  .activity()
+                  .terminate(
+                      id,
+                      rights().users(Action.TERMINATE_TRANSACTION, caller.identity().user()),
+                      caller.lifeline());
           if (terminated) {
             caller.effects().note(Extent.ADMINISTRATIVE_CALL);
             Audit.record(caller.identity(), "terminated the transaction " + id);

@@ -13,7 +13,7 @@ public record ManagementServices(
     DirectoryAccess directory,
     Supplier<Administration> administrations,
     Refresher locators,
-    Roster roster,
+    Activity activity,
     Workers hashers) {
   /** Starts work below Cypher, which the caller closes. */
   public Administration administer() {

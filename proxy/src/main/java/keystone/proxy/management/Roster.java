@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.access.UserSet;
 import keystone.query.graph.OpenTransaction;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
@@ -20,7 +21,9 @@ public final class Roster {
   public interface Entry {
     String id();
 
-    OpenTransaction describe();
+    String user();
+
+    OpenTransaction describe(String proxy);
 
     void terminate(KeystoneException reason);
   }
@@ -66,18 +69,24 @@ public final class Roster {
     return page;
   }
 
-  List<OpenTransaction> list() {
-    return collect(page -> page.open.values().stream().map(Entry::describe).toList());
+  List<OpenTransaction> list(UserSet users, String proxy) {
+    return collect(page ->
+        page.open.values().stream()
+            .filter(open -> users.contains(open.user()))
+            .map(open -> open.describe(proxy))
+            .toList());
   }
 
   /** Returns whether there was such a transaction. */
-  boolean terminate(String id) {
+  boolean terminate(String id, UserSet users) {
     KeystoneException reason =
         new KeystoneException(ErrorCode.TERMINATED, "The transaction was terminated by a user");
     return !collect(
             page -> {
               List<Entry> named =
-                  page.open.values().stream().filter(open -> open.id().equals(id)).toList();
+                  page.open.values().stream()
+                      .filter(open -> open.id().equals(id) && users.contains(open.user()))
+                      .toList();
               named.forEach(transaction -> transaction.terminate(reason));
               return named;
             })

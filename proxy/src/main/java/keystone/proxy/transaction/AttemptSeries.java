@@ -98,6 +98,10 @@ final class AttemptSeries {
     return version;
   }
 
+  long memoryBytes() {
+    return attempt == null ? 0 : attempt.memoryBytes();
+  }
+
   void noteVersion(long reached) {
     version = reached;
   }

@@ -2,8 +2,6 @@ package keystone.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -34,6 +32,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private final Identity identity;
   private final AttemptSeries attempts;
   private final AuditTrail audit;
+  private final StatementBill bill;
   private final Forecast forecast;
   private final Lifeline lifeline;
   private final History history;
@@ -54,6 +53,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     this.identity = identity;
     this.audit = new AuditTrail(identity, options.client().host(), this::id);
     this.attempts = new AttemptSeries(services, options, identity, audit);
+    this.bill =
+        new StatementBill(
+            services.management().activity().costs(), attempts.meter, loop, identity.team());
     this.forecast = new Forecast(services.habits());
     this.lifeline = attempts.lifeline;
     this.history = attempts.history;
@@ -69,27 +71,20 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
     redactedText = statement.redactedText();
+    bill.open(redactedText);
     return statement;
   }
 
   @Override
   public Summary run(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
-    try {
-      return execute(statement, parameters, sink, false);
-    } catch (KeystoneException e) {
-      throw explain(e);
-    }
+    return timed(statement, parameters, sink, false);
   }
 
   @Override
   public Summary runAndCommit(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
-    try {
-      return execute(statement, parameters, sink, true);
-    } catch (KeystoneException e) {
-      throw explain(e);
-    }
+    return timed(statement, parameters, sink, true);
   }
 
   @Override
@@ -153,6 +148,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       closed = true;
       audit.closed();
       attempts.close();
+      bill.settle();
       services.open().remove(number);
       long nanos = loop.nowNanos() - lifeline.startNanos();
       if (attempts.version() > 0) {
@@ -168,18 +164,49 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   }
 
   @Override
-  public OpenTransaction describe() {
+  public String user() {
+    return identity.user();
+  }
+
+  @Override
+  public OpenTransaction describe(String proxy) {
     return new OpenTransaction(
         id(),
         identity.user(),
-        // A statement that could hold a password is withheld even from administrators.
-        new StatementText(text).unescaped().toLowerCase(Locale.ROOT).contains("setuser")
-            ? "(changes a user)"
-            : text,
+        shownText(),
         lifeline.status(),
-        Instant.ofEpochMilli(attempts.inputs.startMillis()),
-        Duration.ofNanos(loop.nowNanos() - lifeline.startNanos()),
-        options.metadata());
+        attempts.inputs.startMillis(),
+        loop.nowNanos() - lifeline.startNanos(),
+        options.metadata(),
+        attempts.meter.cpuNanos(),
+        attempts.memoryBytes(),
+        options.client().host(),
+        options.client().agent(),
+        identity.team(),
+        proxy);
+  }
+
+  private Summary timed(
+      PreparedStatement statement,
+      Map<String, @Nullable Object> parameters,
+      RowSink sink,
+      boolean autoCommit) {
+    long startNanos = loop.nowNanos();
+    try {
+      return execute(statement, parameters, sink, autoCommit);
+    } catch (KeystoneException e) {
+      throw explain(e);
+    } finally {
+      bill.addElapsed(loop.nowNanos() - startNanos);
+    }
+  }
+
+  /** A statement that could hold a password is withheld even from administrators. */
+  private String shownText() {
+    String words = new StatementText(text).unescaped().toLowerCase(Locale.ROOT);
+    return words.contains("setuser")
+        ? "(changes a user)"
+        : words.contains("password") ? redactedText : text;
   }
 
   /** The one path of every statement. An auto-commit statement's tries include its commit. */
@@ -270,6 +297,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     batch.attempts.meter.continueStatement();
     batch.text = text;
     batch.redactedText = redactedText;
+    batch.bill.openForBatch(redactedText);
     return batch;
   }
 }

@@ -214,7 +214,7 @@ public final class Lifeline {
     }
   }
 
-  Loop loop() {
+  public Loop loop() {
     return loop;
   }
 

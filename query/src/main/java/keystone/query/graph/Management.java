@@ -50,12 +50,19 @@ public interface Management {
     throw KeystoneException.unsupported("Managing users");
   }
 
-  /** The open transactions of this proxy that the user may see. */
+  /**
+   * What the statements of the teams that the user may see have lately cost, the costliest first.
+   */
+  default List<StatementCost> statementCosts() {
+    return List.of();
+  }
+
+  /** The cluster's open transactions that the user may see. */
   default List<OpenTransaction> transactions() {
     return List.of();
   }
 
-  /** Makes one of {@link #transactions()} fail, and returns whether there was such a one. */
+  /** Makes a transaction fail, and returns whether there was one that the user may end. */
   default boolean terminateTransaction(String id) {
     return false;
   }

@@ -1,5 +1,6 @@
 package keystone.query.procedure;
 
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import keystone.cypher.ast.Procedure.Access;
 import keystone.model.value.CypherDuration;
 import keystone.query.batch.Columns;
 import keystone.query.graph.OpenTransaction;
+import keystone.query.graph.StatementCost;
 import org.jspecify.annotations.Nullable;
 
 /** SHOW TRANSACTIONS and TERMINATE TRANSACTIONS, with Neo4j's column names and messages. */
@@ -19,9 +21,17 @@ final class TransactionProcedures {
               Access.READ,
               "keystone.transactions(ids?: STRING|LIST OR NULL) (transactionId: STRING,"
                   + " username: STRING, currentQuery: STRING, status: STRING, startTime: DATE_TIME,"
-                  + " elapsedTime: DURATION, metaData: MAP)",
+                  + " elapsedTime: DURATION, metaData: MAP, cpuTime: DURATION,"
+                  + " estimatedUsedHeapMemory: INTEGER, clientAddress: STRING, userAgent: STRING,"
+                  + " team: STRING, proxy: STRING)",
               "What SHOW TRANSACTIONS calls.",
               TransactionProcedures::show),
+          Definition.of(
+              Access.READ,
+              "keystone.costliestStatements() (team: STRING, statement: STRING, calls: INTEGER,"
+                  + " cpuMillis: FLOAT, elapsedMillis: FLOAT, coldReads: INTEGER)",
+              "What each team's statements have cost in the last 10 to 20 minutes.",
+              call -> call.management().statementCosts().stream().map(TransactionProcedures::cost)),
           Definition.of(
               Access.TERMINATE,
               "keystone.terminateTransactions(ids: STRING|LIST OR NULL)"
@@ -54,9 +64,25 @@ final class TransactionProcedures {
         open.user(),
         open.query(),
         open.status(),
-        open.startTime().atZone(ZoneOffset.UTC),
-        CypherDuration.of(0, 0, 0, open.elapsed().toNanos()),
-        open.metadata());
+        Instant.ofEpochMilli(open.startMillis()).atZone(ZoneOffset.UTC),
+        CypherDuration.of(0, 0, 0, open.elapsedNanos()),
+        open.metadata(),
+        CypherDuration.of(0, 0, 0, open.cpuNanos()),
+        open.memoryBytes(),
+        open.clientHost(),
+        open.clientAgent(),
+        open.team(),
+        open.proxy());
+  }
+
+  private static List<?> cost(StatementCost cost) {
+    return List.of(
+        cost.team(),
+        cost.statement(),
+        cost.calls(),
+        cost.cpuNanos() / 1e6,
+        cost.elapsedNanos() / 1e6,
+        cost.coldReads());
   }
 
   /** A null is the id of no transaction. */

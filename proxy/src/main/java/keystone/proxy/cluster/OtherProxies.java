@@ -1,0 +1,37 @@
+package keystone.proxy.cluster;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import keystone.runtime.Fiber;
+import keystone.wire.directory.KnownProxy;
+
+/** Asks the cluster's other proxies. Any thread may call. */
+public record OtherProxies(DirectoryHub hub) {
+  /** The answers are made on fibers. Call it at home, or before that has work. */
+  public void answerWith(UnaryOperator<byte[]> answers) {
+    hub.session()
+        .post()
+        .answerWith(question -> Fiber.submit(hub.home(), () -> answers.apply(question)));
+  }
+
+  /** Empty until the directory has listed this proxy. */
+  public String ownAddress() {
+    return hub.latestImage().knownProxies().stream()
+        .filter(proxy -> proxy.session() == hub.sessionId())
+        .map(proxy -> proxy.address().toString())
+        .findAny()
+        .orElse("");
+  }
+
+  /** Each one's answer, which fails as unavailable if it does not come soon. */
+  public List<CompletableFuture<byte[]>> askAll(byte[] question) {
+    return hub.latestImage().knownProxies().stream()
+        .filter(proxy ->
+            proxy.standing() != KnownProxy.Standing.GONE && proxy.session() != hub.sessionId())
+        .map(proxy ->
+            CompletableFuture.completedFuture(proxy)
+                .thenComposeAsync(other -> hub.session().post().ask(other, question), hub.home()))
+        .toList();
+  }
+}

@@ -1,0 +1,66 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keystone.wire.directory.ProxyMail;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Proxy 0 is asked about what runs on proxy 1. */
+final class ActivityTest {
+  private final CalmCluster cluster = new CalmCluster(2);
+
+  @BeforeEach
+  void createUsers() {
+    cluster.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
+    as(
+        "root",
+        "UNWIND ['ana', 'bo'] AS name CALL keystone.setUser(name, {password: 'a secret', role: 'write'})");
+  }
+
+  @Test
+  void seeingAndEndingAnothersTransactionEachTakeAPrivilege() {
+    OpenTransaction open = new OpenTransaction(cluster, 1, cluster.identityOf("ana"));
+    open.run("CREATE (:Note {password: 'hunter22'})");
+    String show = "SHOW TRANSACTIONS YIELD * WHERE currentQuery STARTS WITH 'CREATE' RETURN ";
+    assertThat(
+            as(
+                "root",
+                show
+                    + "currentQuery, team, proxy STARTS WITH 'proxy-1', estimatedUsedHeapMemory > 0"))
+        .isEqualTo("[CREATE (:Note {password: ?}), ana, true, true]");
+    String terminate =
+        "TERMINATE TRANSACTION " + as("ana", show + "transactionId").replaceAll("[\\[\\]]", "'");
+    assertThat(as("bo", show + "1")).isEmpty();
+    as("root", "GRANT SHOW TRANSACTION (ana) ON DATABASE * TO PUBLIC");
+    assertThat(as("bo", show + "1")).isEqualTo("[1]");
+    assertThat(as("bo", terminate)).contains("not found");
+    as("root", "GRANT TERMINATE TRANSACTION ON DATABASE * TO PUBLIC");
+    assertThat(as("bo", terminate)).contains("terminated");
+    assertThat(open.commit()).startsWith("TERMINATED");
+  }
+
+  @Test
+  void aSilentProxyIsLeftOutButIsNotSaidToLackATransaction() {
+    cluster.simulation.network().setTap((_, _, message) -> !(message instanceof ProxyMail));
+    assertThat(as("root", "SHOW TRANSACTIONS YIELD username")).isEqualTo("[root]");
+    assertThat(as("root", "TERMINATE TRANSACTION 'any'"))
+        .startsWith("UNAVAILABLE")
+        .contains("proxy-1");
+  }
+
+  @Test
+  void costsAreSummedOverProxiesAndLiteralsForEachTeam() {
+    for (int i = 0; i < 5; i++) {
+      cluster.run(i % 2, cluster.identityOf(i < 3 ? "ana" : "bo"), "RETURN " + i);
+    }
+    String costs =
+        "CALL keystone.costliestStatements() YIELD team, statement, calls WHERE statement = 'RETURN ?' RETURN team, calls ORDER BY team";
+    assertThat(as("root", costs)).isEqualTo("[ana, 3][bo, 2]");
+    assertThat(as("bo", costs)).isEqualTo("[bo, 2]");
+  }
+
+  private String as(String user, String statement) {
+    return cluster.outcome(0, cluster.identityOf(user), statement);
+  }
+}
