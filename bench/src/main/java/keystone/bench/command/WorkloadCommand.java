@@ -1,4 +1,5 @@
 package keystone.bench.command;
+import keystone.bench.teams.LimitedUser;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -67,18 +68,23 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Option(names = "--no-expiry", description = "Keep the edges that are over 365 days old.")
     boolean noExpiry;
 
-    Churning() {
-      super(WorkloadName.RECENT);
-    }
+    @Option(names = "--limited", description = "Send the load as a user who may touch only the workload's part of the graph.")
+boolean limited;
+
+Churning() { super(WorkloadName.RECENT); }
+
+@Override Login administrator() { return limited ? LimitedUser.ADMIN : super.administrator(); }
 
     @Override
     void prepare() {
-      churn.prepare(servers, tiers);
+      if (limited && !servers.attach.isEmpty()) { throw new IllegalArgumentException("--limited needs a local Keystone cluster"); }
+churn.prepare(servers, tiers);
     }
 
     @Override
-    void connect(BoltTarget cluster, Runner runner) {
-      if (noExpiry) {
+    void connect(BoltTarget cluster, Runner runner) throws IOException {
+if (limited) { runner.use(cluster.endpoint(Product.KEYSTONE.statements().all(), List.of(LimitedUser.enrol(cluster)))); }
+if (noExpiry) {
         return;
       }
       try {

@@ -94,7 +94,10 @@ public record SignIns(
     try {
       return workers.call(test, lifeline);
     } catch (KeystoneException e) {
-      throw e.code() != ErrorCode.TIMED_OUT ? e : new KeystoneException( ErrorCode.OVERLOADED, "Too many clients are signing in at once; retry", e);
+      throw e.code() != ErrorCode.TIMED_OUT
+          ? e
+          : new KeystoneException(
+              ErrorCode.OVERLOADED, "Too many clients are signing in at once; retry", e);
     } finally {
       watchdog.forget(lifeline);
     }
