@@ -1,4 +1,5 @@
 package keystone.model.read;
+import java.util.function.IntPredicate;
 
 import java.util.List;
 import keystone.model.io.ByteReader;
@@ -32,7 +33,11 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
     return !filters.isEmpty() && filters.getFirst().comparison == Comparison.MAY_DIFFER;
   }
 
-  static Filter read(ByteReader in) {
+  public boolean usesProperty(IntPredicate such) {
+  return operand instanceof Search search ? search.properties().stream().anyMatch(such::test) : such.test(property);
+}
+
+static Filter read(ByteReader in) {
     int property = in.readVarInt();
     Comparison comparison = in.readEnum(COMPARISONS);
     return new Filter(

@@ -226,7 +226,7 @@ public sealed interface ReadSpec {
       }
     }
     for (Filter filter : filters()) {
-      if (such.test(filter.property())) {
+      if (filter.usesProperty(such)) {
         return true;
       }
     }

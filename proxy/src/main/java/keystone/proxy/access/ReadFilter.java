@@ -1,4 +1,7 @@
 package keystone.proxy.access;
+import keystone.model.search.Search;
+import java.util.stream.Stream;
+import keystone.model.search.TermQuery;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -92,7 +95,7 @@ record ReadFilter(
         || VisibleRows.neededBy(spec).anyMatch(own::never)) {
       return Read.of(null);
     }
-    ReadSpec blind = blindTo(own::never, spec);
+    ReadSpec blind = withoutHidden(spec, own);
     return !dropsRows && readsOnlyWhatShows(blind, own)
         ? storage.open(blind, input, guess)
         : new VisibleRows(this, blind, input, own, near, far);
@@ -103,13 +106,14 @@ record ReadFilter(
         && (!spec.projection().wholeRows() || own.alwaysWholeRows());
   }
 
-  /** The read for elements that lack these properties, if its tests of them all pass a null. */
-  private static ReadSpec blindTo(IntPredicate hidden, ReadSpec spec) {
+  /** The read without the properties that never show, if its tests of them all pass a null. */
+private static ReadSpec withoutHidden(ReadSpec spec, Shown own) {
+IntPredicate hidden = own::never;
     IntUnaryOperator seen = property -> hidden.test(property) ? Catalog.UNKNOWN : property;
     Limit limit = spec.limit();
     Projection columns = spec.projection();
     return spec.with(
-        spec.filters().stream().filter(filter -> !hidden.test(filter.property())).toList(),
+        spec.filters().stream().filter(filter -> !hidden.test(filter.property())).flatMap(filter -> filter.operand() instanceof Search search ? harmless(search, own) : Stream.of(filter)).toList(),
         new Limit(
             limit.rows(), seen.applyAsInt(limit.orderBy()), limit.descending(), limit.stable()),
         new Projection(
@@ -120,7 +124,15 @@ record ReadFilter(
             columns.countOnly()));
   }
 
-  /** An entry tells that its values are in use, so it shows only if they do, on its owner. */
+  /** Hidden values must not choose a search's candidates, which PROFILE counts. */
+private static Stream<Filter> harmless(Search search, Shown own) {
+  List<Integer> fields = search.properties();
+  if (!fields.stream().allMatch(field -> own.always(field) || own.never(field))) { return Stream.empty(); }
+  TermQuery terms = fields.stream().allMatch(own::never) ? TermQuery.none() : search.query().without(at -> own.never(fields.get(at)));
+  return Stream.of(new Search(search.type(), fields, terms).asFilter());
+}
+
+/** An entry tells that its values are in use, so it shows only if they do, on its owner. */
   private Read entries(ReadSpec spec, ReadInput input) {
 
     VertexColumn owners = new VertexColumn(input.size());

@@ -1,4 +1,10 @@
 package keystone.sim.workload;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.regex.Pattern;
+import keystone.proxy.transaction.TransactionOptions;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,8 +109,19 @@ final class RolesTest {
         .isEqualTo("[0]");
   }
 
-  @Test
-  void aWriteKeepsWhatIsHidden() {
+  @ParameterizedTest
+@ValueSource(strings = {"Customer", "Vip"})
+void aProfileDoesNotTellWhatAnIndexHolds(String label) {
+  root("CREATE TEXT INDEX FOR (c:Customer) ON (c.ssn)", "CREATE CONSTRAINT FOR (c:Customer) REQUIRE c.ssn IS UNIQUE", "MATCH (c:Customer) SET c:Vip",
+    "UNWIND range(1, 400) AS i CREATE (:Customer {mail: i, ssn: 'x-' + i % 10 + '-' + i / 10})",
+    "DENY READ {ssn} ON GRAPH * NODES " + label + " TO team", "CALL keystone.checkpoint('flushed')", "CALL db.awaitIndexes()");
+  for (String test : List.of("CONTAINS", "=")) {
+    String text = "PROFILE MATCH (c:Customer) WHERE c.ssn " + test + " '%s' RETURN c.name";
+    assertThat(profiledRows(text.formatted("123"))).as(text).isNotEmpty().isEqualTo(profiledRows(text.formatted("987")));
+  }
+}
+
+@Test void aWriteKeepsWhatIsHidden() {
     root(
         "GRANT WRITE ON GRAPH * TO team",
         "DENY READ {card, ssn} ON GRAPH * TO team",
@@ -214,7 +231,13 @@ final class RolesTest {
         "CALL keystone.setUser('cy', {password: 'a password'})");
   }
 
-  private void assertRefused(String... statements) {
+  private List<String> profiledRows(String text) {
+  String profile = cluster.await(cluster.start(1, cluster.identityOf("ana"), TransactionOptions.DEFAULT,
+      open -> String.valueOf(open.runAndCommit(open.prepare(text), Map.of(), _ -> {}).profile())));
+  return Pattern.compile("rows=\\d+").matcher(profile).results().map(MatchResult::group).toList();
+}
+
+private void assertRefused(String... statements) {
     for (String statement : statements) {
       assertThat(ana(statement)).as(statement).startsWith("FORBIDDEN");
     }
