@@ -46,7 +46,7 @@ final class SoakCommand extends WorkloadCommand.Churning {
   }
 
   @Override
-  void connect(BoltTarget cluster, Runner runner) {
+  void connect(BoltTarget cluster, Runner runner) throws IOException {
     super.connect(cluster, runner);
     runner.workload().runForYears();
     if (!peak) {

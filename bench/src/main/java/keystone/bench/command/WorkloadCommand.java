@@ -1,5 +1,4 @@
 package keystone.bench.command;
-import keystone.bench.teams.LimitedUser;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import keystone.bench.system.FlagIndex;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Product;
 import keystone.bench.system.Target;
+import keystone.bench.teams.LimitedUser;
 import keystone.bench.workload.Mix;
 import keystone.bench.workload.Operation;
 import org.jspecify.annotations.Nullable;
@@ -68,23 +68,37 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Option(names = "--no-expiry", description = "Keep the edges that are over 365 days old.")
     boolean noExpiry;
 
-    @Option(names = "--limited", description = "Send the load as a user who may touch only the workload's part of the graph.")
-boolean limited;
+    @Option(
+        names = "--limited",
+        description =
+            "Send the load as a user who may touch only the workload's part of the graph.")
+    boolean limited;
 
-Churning() { super(WorkloadName.RECENT); }
+    Churning() {
+      super(WorkloadName.RECENT);
+    }
 
-@Override Login administrator() { return limited ? LimitedUser.ADMIN : super.administrator(); }
+    @Override
+    Login administrator() {
+      return limited ? LimitedUser.ADMIN : super.administrator();
+    }
 
     @Override
     void prepare() {
-      if (limited && !servers.attach.isEmpty()) { throw new IllegalArgumentException("--limited needs a local Keystone cluster"); }
-churn.prepare(servers, tiers);
+      if (limited && !servers.attach.isEmpty()) {
+        throw new IllegalArgumentException("--limited needs a local Keystone cluster");
+      }
+      churn.prepare(servers, tiers);
     }
 
     @Override
     void connect(BoltTarget cluster, Runner runner) throws IOException {
-if (limited) { runner.use(cluster.endpoint(Product.KEYSTONE.statements().all(), List.of(LimitedUser.enrol(cluster)))); }
-if (noExpiry) {
+      if (limited) {
+        runner.use(
+            cluster.endpoint(
+                Product.KEYSTONE.statements().all(), List.of(LimitedUser.enrol(cluster))));
+      }
+      if (noExpiry) {
         return;
       }
       try {

@@ -1,5 +1,6 @@
 package keystone.model.access;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -23,10 +24,13 @@ public record AccessPolicy(
 
   /** The role of that name, or null. */
   public @Nullable Role role(String name) {
-    int at =
-        Collections.binarySearch(
-            roles, new Role(name, List.of(), List.of()), Comparator.comparing(Role::name));
+    int at = positionOf(name);
     return at < 0 ? null : roles.get(at);
+  }
+
+  private int positionOf(String name) {
+    return Collections.binarySearch(
+        roles, new Role(name, List.of(), List.of()), Comparator.comparing(Role::name));
   }
 
   /** The provider of that name, or null. */
@@ -37,11 +41,15 @@ public record AccessPolicy(
   /** With a role, which may have another name, in place of the one of this name. Null drops it. */
   public AccessPolicy withRole(String name, @Nullable Role role) {
     String now = role == null ? null : role.name();
+    if (role != null && role.name().equals(name) && role(name) != null) {
+      // The directory does this for each of a transaction's grants.
+      List<Role> changed = new ArrayList<>(roles);
+      changed.set(positionOf(name), role);
+      return new AccessPolicy(Collections.unmodifiableList(changed), providers, audited);
+    }
     return new AccessPolicy(
         replaced(roles, Role::name, name, role),
-        name.equals(now)
-            ? providers
-            : providers.stream().map(each -> each.replacingRole(name, now)).toList(),
+        providers.stream().map(each -> each.replacingRole(name, now)).toList(),
         audited);
   }
 
@@ -56,9 +64,12 @@ public record AccessPolicy(
 
   /** A list that has an item once, or not at all. */
   public static <T> List<T> with(List<T> items, T item, boolean present) {
-    return present
-        ? Stream.concat(items.stream(), Stream.of(item)).distinct().toList()
-        : items.stream().filter(each -> !each.equals(item)).toList();
+    if (items.contains(item) == present) {
+      return items;
+    }
+    List<T> changed = new ArrayList<>(items);
+    var _ = present ? changed.add(item) : changed.remove(item);
+    return Collections.unmodifiableList(changed);
   }
 
   private static <T> List<T> replaced(

@@ -1,7 +1,7 @@
 package keystone.model.read;
-import java.util.function.IntPredicate;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.search.Search;
@@ -34,10 +34,12 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
   }
 
   public boolean usesProperty(IntPredicate such) {
-  return operand instanceof Search search ? search.properties().stream().anyMatch(such::test) : such.test(property);
-}
+    return operand instanceof Search search
+        ? search.properties().stream().anyMatch(such::test)
+        : such.test(property);
+  }
 
-static Filter read(ByteReader in) {
+  static Filter read(ByteReader in) {
     int property = in.readVarInt();
     Comparison comparison = in.readEnum(COMPARISONS);
     return new Filter(

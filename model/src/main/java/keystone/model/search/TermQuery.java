@@ -1,7 +1,7 @@
 package keystone.model.search;
-import java.util.function.IntPredicate;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
@@ -46,15 +46,15 @@ public sealed interface TermQuery {
   }
 
   /** The query for rows that lack some fields. */
-default TermQuery without(IntPredicate fields) {
-  return switch (this) {
-    case Has leaf -> fields.test(leaf.field) ? none() : leaf;
-    case AllOf(var parts) -> new AllOf(parts.stream().map(part -> part.without(fields)).toList());
-    case AnyOf(var parts) -> new AnyOf(parts.stream().map(part -> part.without(fields)).toList());
-  };
-}
+  default TermQuery without(IntPredicate fields) {
+    return switch (this) {
+      case Has leaf -> fields.test(leaf.field) ? none() : leaf;
+      case AllOf(var parts) -> new AllOf(parts.stream().map(part -> part.without(fields)).toList());
+      case AnyOf(var parts) -> new AnyOf(parts.stream().map(part -> part.without(fields)).toList());
+    };
+  }
 
-default void write(ByteWriter out) {
+  default void write(ByteWriter out) {
     switch (this) {
       case Has(int field, TermSet terms) -> {
         out.writeByte(0);

@@ -1,7 +1,4 @@
 package keystone.proxy.access;
-import keystone.model.search.Search;
-import java.util.stream.Stream;
-import keystone.model.search.TermQuery;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -11,6 +8,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -22,6 +20,8 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.search.Search;
+import keystone.model.search.TermQuery;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ReadFilter(
     VisibleGraph graph, Catalog catalog, EntryTable.Reader storage, Runnable checkpoint) {
+  private static final int MOST_LABELS_APART = 16;
 
   Read open(ReadSpec spec, ReadInput input, Guess guess) {
     return switch (spec) {
@@ -49,6 +50,14 @@ record ReadFilter(
       case ReadSpec.Scan scan when UniqueEntries.isEntry(scan.label()) ->
           throw Rights.forbidden(
               "read a constraint's entries, since parts of the graph are hidden from it");
+      case ReadSpec.Scan scan when goesByLabel(scan.label(), spec) ->
+          new JoinedReads(
+              graph.shownLabels(),
+              label ->
+                  open(
+                      new ReadSpec.Scan(label, scan.filters(), scan.limit(), scan.projection()),
+                      input,
+                      guess));
       case ReadSpec.Scan scan ->
           open(spec, input, guess, graph.label(scan.label()), Shown.EMPTY, Shown.EMPTY);
       case ReadSpec.Expand expand -> expand(expand, input);
@@ -79,8 +88,21 @@ record ReadFilter(
           expand.along(types.filter(graph::showsEdges).toArray(), expand.farLabel()), input);
     }
     VertexColumn given = expand.farEnds() != null ? expand.farEnds().vertices() : input.partners();
+    if (given == null
+        && (expand.projection().countOnly() || expand.limit().isBounded())
+        && goesByLabel(expand.farLabel(), expand)) {
+      return new JoinedReads(
+          graph.shownLabels(), label -> expand(expand.along(expand.types(), label), input));
+    }
     Shown far = given == null ? graph.label(expand.farLabel()) : graph.labelsOf(given);
     return open(expand, input, Guess.NONE, edges, graph.labelsOf(input.vertices()), far);
+  }
+
+  /** One read for each of a few visible labels leaves counts, limits and hidden rows in storage. */
+  private boolean goesByLabel(int label, ReadSpec spec) {
+    return label == ReadSpec.ANY_LABEL
+        && graph.label(label).hidesSome()
+        && graph.shownLabels().length <= (spec.limit().stable() ? 1 : MOST_LABELS_APART);
   }
 
   /** Takes what shows of the read's own elements and, if they are edges, of their two ends. */
@@ -107,13 +129,19 @@ record ReadFilter(
   }
 
   /** The read without the properties that never show, if its tests of them all pass a null. */
-private static ReadSpec withoutHidden(ReadSpec spec, Shown own) {
-IntPredicate hidden = own::never;
+  private static ReadSpec withoutHidden(ReadSpec spec, Shown own) {
+    IntPredicate hidden = own::never;
     IntUnaryOperator seen = property -> hidden.test(property) ? Catalog.UNKNOWN : property;
     Limit limit = spec.limit();
     Projection columns = spec.projection();
     return spec.with(
-        spec.filters().stream().filter(filter -> !hidden.test(filter.property())).flatMap(filter -> filter.operand() instanceof Search search ? harmless(search, own) : Stream.of(filter)).toList(),
+        spec.filters().stream()
+            .filter(filter -> !hidden.test(filter.property()))
+            .flatMap(filter ->
+                filter.operand() instanceof Search search
+                    ? harmless(search, own)
+                    : Stream.of(filter))
+            .toList(),
         new Limit(
             limit.rows(), seen.applyAsInt(limit.orderBy()), limit.descending(), limit.stable()),
         new Projection(
@@ -125,14 +153,19 @@ IntPredicate hidden = own::never;
   }
 
   /** Hidden values must not choose a search's candidates, which PROFILE counts. */
-private static Stream<Filter> harmless(Search search, Shown own) {
-  List<Integer> fields = search.properties();
-  if (!fields.stream().allMatch(field -> own.always(field) || own.never(field))) { return Stream.empty(); }
-  TermQuery terms = fields.stream().allMatch(own::never) ? TermQuery.none() : search.query().without(at -> own.never(fields.get(at)));
-  return Stream.of(new Search(search.type(), fields, terms).asFilter());
-}
+  private static Stream<Filter> harmless(Search search, Shown own) {
+    List<Integer> fields = search.properties();
+    if (!fields.stream().allMatch(field -> own.always(field) || own.never(field))) {
+      return Stream.empty();
+    }
+    TermQuery terms =
+        fields.stream().allMatch(own::never)
+            ? TermQuery.none()
+            : search.query().without(at -> own.never(fields.get(at)));
+    return Stream.of(new Search(search.type(), fields, terms).asFilter());
+  }
 
-/** An entry tells that its values are in use, so it shows only if they do, on its owner. */
+  /** An entry tells that its values are in use, so it shows only if they do, on its owner. */
   private Read entries(ReadSpec spec, ReadInput input) {
 
     VertexColumn owners = new VertexColumn(input.size());

@@ -31,6 +31,7 @@ final class VisibleGraph implements Visibility {
   private final BitSet internalProperties = new BitSet();
   private final List<LabelMarks.Mark> decidingMarks;
   private final int[] markTokens;
+  private final int[] shownLabels;
   private final Int2ObjectMap<Shown> labels = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Shown> types = new Int2ObjectOpenHashMap<>();
   private final Map<Element, Shown> marked = new ConcurrentHashMap<>();
@@ -62,6 +63,10 @@ final class VisibleGraph implements Visibility {
         type -> workOut(Element.edge(catalog.types().name(type)), true),
         Element.edge(Rights.OTHER),
         catalog.types());
+    shownLabels =
+        IntStream.range(0, catalog.labels().names().size())
+            .filter(this::showsSomeVertices)
+            .toArray();
   }
 
   /**
@@ -87,6 +92,11 @@ final class VisibleGraph implements Visibility {
     Shown[] all = {Shown.EMPTY};
     vertices.forEachLabel(label -> all[0] = label(label).or(all[0]));
     return all[0];
+  }
+
+  /** Those of which some vertex can show. */
+  int[] shownLabels() {
+    return shownLabels;
   }
 
   /** The marks that {@link #ofVertex} may look at, in ascending order. */

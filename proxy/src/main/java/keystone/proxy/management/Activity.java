@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
@@ -44,6 +45,8 @@ public final class Activity {
 
   private final Roster roster = new Roster();
   private final StatementCosts costs = new StatementCosts();
+  private final AtomicReference<CompletableFuture<Boolean>> lastTurn =
+      new AtomicReference<>(CompletableFuture.completedFuture(true));
   private final Loop home;
   private final OtherProxies others;
 
@@ -96,12 +99,28 @@ public final class Activity {
     return roster.list(users, others.ownAddress()).stream();
   }
 
+  /** One question at a time, so that many clients cannot flood the directory's leader. */
   private Answers askAll(List<?> question, Lifeline lifeline) {
+    CompletableFuture<Boolean> own = new CompletableFuture<>();
+    CompletableFuture<Boolean> earlier = lastTurn.getAndSet(own);
+    try {
+      await(earlier, lifeline);
+      return askNow(question, lifeline);
+    } finally {
+      var _ = earlier.thenRunAsync(() -> own.complete(true), home);
+    }
+  }
+
+  private static void await(CompletableFuture<?> result, Lifeline lifeline) {
+    var _ = result.whenCompleteAsync((_, _) -> lifeline.wake(), lifeline.loop());
+    lifeline.await(result::isDone);
+  }
+
+  private Answers askNow(List<?> question, Lifeline lifeline) {
     List<List<?>> rows = new ArrayList<>();
     KeystoneException silence = null;
     for (CompletableFuture<byte[]> answer : others.askAll(encode(Stream.of(question)))) {
-      var _ = answer.whenCompleteAsync((_, _) -> lifeline.wake(), lifeline.loop());
-      lifeline.await(answer::isDone);
+      await(answer, lifeline);
       if (answer.isCompletedExceptionally()) {
         silence = (KeystoneException) answer.exceptionNow();
       } else {

@@ -230,9 +230,9 @@ final class LimitedUserTest {
     cluster.run(0, "CREATE INDEX FOR ()-[e:PAID]-() ON (e.w)");
     cluster.run(0, "CREATE INDEX FOR (n:Device) ON (n.v)");
     cluster.run(0, "CREATE TEXT INDEX FOR (n:Account) ON (n.note)");
-cluster.run(0, "CREATE FULLTEXT INDEX notes FOR (n:Account|Person|Flagged) ON EACH [n.note]");
-cluster.run(0, "CREATE POINT INDEX FOR (n:Device) ON (n.place)");
-List<String> parts = new ArrayList<>();
+    cluster.run(0, "CREATE FULLTEXT INDEX notes FOR (n:Account|Person|Flagged) ON EACH [n.note]");
+    cluster.run(0, "CREATE POINT INDEX FOR (n:Device) ON (n.place)");
+    List<String> parts = new ArrayList<>();
     Set<String> seen = new HashSet<>();
     for (String label : LABELS) {
       for (int id = 0; id < VERTICES_PER_LABEL; id++) {
@@ -245,8 +245,9 @@ List<String> parts = new ArrayList<>();
                 Map.of(
                     "id", id, "v", random.nextInt(4), "mail", id, "secret", !rights.sees(names)));
         row.put("note", "'word%d and word%d'".formatted(id % 3, id % 5));
-row.put("place", "point({x: %d, y: 0})".formatted(id));
-row.keySet().removeIf(key ->
+        row.put("place", "point({x: %d, y: 0})".formatted(id));
+        row.keySet()
+            .removeIf(key ->
                 !all
                     && !(key.equals("id") && keyed.contains(label)
                         ? rights.readsKey(label)

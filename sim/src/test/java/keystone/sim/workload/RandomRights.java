@@ -16,7 +16,8 @@ final class RandomRights {
   static final List<String> LABELS = List.of("Account", "Device", "Person");
   static final List<String> TYPES = List.of("PAID", "USED");
   private static final List<String> ALL_LABELS = List.of("Account", "Device", "Person", "Flagged");
-  private static final List<String> PROPERTIES = List.of("id", "v", "v", "mail", "w", "w", "note", "place");
+  private static final List<String> PROPERTIES =
+      List.of("id", "v", "v", "mail", "w", "w", "note", "place");
   private static final Map<String, List<String>> PARTS =
       Map.of(
           "MATCH", List.of("TRAVERSE", "READ"),

@@ -1,22 +1,23 @@
 package keystone.sim.workload;
-import java.util.Map;
-import java.util.regex.MatchResult;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.regex.Pattern;
-import keystone.proxy.transaction.TransactionOptions;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
+import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The commands about users, roles and privileges. Proxy 0 makes the changes, and users run on proxy
@@ -110,18 +111,26 @@ final class RolesTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"Customer", "Vip"})
-void aProfileDoesNotTellWhatAnIndexHolds(String label) {
-  root("CREATE TEXT INDEX FOR (c:Customer) ON (c.ssn)", "CREATE CONSTRAINT FOR (c:Customer) REQUIRE c.ssn IS UNIQUE", "MATCH (c:Customer) SET c:Vip",
-    "UNWIND range(1, 400) AS i CREATE (:Customer {mail: i, ssn: 'x-' + i % 10 + '-' + i / 10})",
-    "DENY READ {ssn} ON GRAPH * NODES " + label + " TO team", "CALL keystone.checkpoint('flushed')", "CALL db.awaitIndexes()");
-  for (String test : List.of("CONTAINS", "=")) {
-    String text = "PROFILE MATCH (c:Customer) WHERE c.ssn " + test + " '%s' RETURN c.name";
-    assertThat(profiledRows(text.formatted("123"))).as(text).isNotEmpty().isEqualTo(profiledRows(text.formatted("987")));
+  @ValueSource(strings = {"Customer", "Vip"})
+  void aProfileDoesNotTellWhatAnIndexHolds(String label) {
+    root(
+        "CREATE CONSTRAINT FOR (c:Customer) REQUIRE c.ssn IS UNIQUE",
+        "MATCH (c:Customer) SET c:Vip",
+        "UNWIND range(1, 400) AS i CREATE (:Customer {mail: i, ssn: 'x-' + i % 10 + '-' + i / 10})",
+        "DENY READ {ssn} ON GRAPH * NODES " + label + " TO team",
+        "CREATE TEXT INDEX FOR (c:Customer) ON (c.ssn)",
+        "CALL db.awaitIndexes()");
+    for (String test : List.of("CONTAINS", "=")) {
+      String text = "PROFILE MATCH (c:Customer) WHERE c.ssn " + test + " '%s' RETURN c.name";
+      assertThat(profiledRows(text.formatted("123")))
+          .as(text)
+          .isNotEmpty()
+          .isEqualTo(profiledRows(text.formatted("987")));
+    }
   }
-}
 
-@Test void aWriteKeepsWhatIsHidden() {
+  @Test
+  void aWriteKeepsWhatIsHidden() {
     root(
         "GRANT WRITE ON GRAPH * TO team",
         "DENY READ {card, ssn} ON GRAPH * TO team",
@@ -205,6 +214,13 @@ void aProfileDoesNotTellWhatAnIndexHolds(String label) {
   }
 
   @Test
+  void aRoleHasRoomForAThousandPrivileges() {
+    String names = IntStream.range(0, 40).mapToObj(i -> "n" + i).collect(joining(", "));
+    assertThat(outcome("root", "GRANT READ {%1$s} ON GRAPH * NODES %1$s TO team".formatted(names)))
+        .startsWith("LIMIT_EXCEEDED");
+  }
+
+  @Test
   void aNewUserMustFirstChangeItsPassword() {
     root("CREATE USER bo SET PASSWORD 'first secret'", "GRANT ROLE reader TO bo");
     assertThat(outcome("bo", "RETURN 1")).startsWith("PASSWORD_EXPIRED");
@@ -232,12 +248,19 @@ void aProfileDoesNotTellWhatAnIndexHolds(String label) {
   }
 
   private List<String> profiledRows(String text) {
-  String profile = cluster.await(cluster.start(1, cluster.identityOf("ana"), TransactionOptions.DEFAULT,
-      open -> String.valueOf(open.runAndCommit(open.prepare(text), Map.of(), _ -> {}).profile())));
-  return Pattern.compile("rows=\\d+").matcher(profile).results().map(MatchResult::group).toList();
-}
+    String profile =
+        cluster.await(
+            cluster.start(
+                1,
+                cluster.identityOf("ana"),
+                TransactionOptions.DEFAULT,
+                open ->
+                    String.valueOf(
+                        open.runAndCommit(open.prepare(text), Map.of(), _ -> {}).profile())));
+    return Pattern.compile("rows=\\d+").matcher(profile).results().map(MatchResult::group).toList();
+  }
 
-private void assertRefused(String... statements) {
+  private void assertRefused(String... statements) {
     for (String statement : statements) {
       assertThat(ana(statement)).as(statement).startsWith("FORBIDDEN");
     }

@@ -25,6 +25,7 @@ public final class Accounts {
 
   private static final int MAX_ROLES = 10_000;
   private static final int MAX_PROVIDERS = 16;
+  private static final int MAX_PRIVILEGES = 1_000;
 
   private final List<User> users;
   private final List<Team> teams;
@@ -76,14 +77,20 @@ public final class Accounts {
       case SessionCommand.ReplaceUser user -> replaceUser(user, mayRepeat);
       case SessionCommand.ReplaceTeam team -> replaceTeam(team, mayRepeat);
       case SessionCommand.ReplaceRole role -> replaceRole(role);
-      case SessionCommand.SetPrivilege set ->
-          access =
-              access.withRole(
-                  set.role(),
-                  existingRole(set.role()).with(set.privilege(), set.denial(), set.present()));
+      case SessionCommand.SetPrivilege set -> setPrivilege(set);
       case SessionCommand.ReplaceProvider provider -> replaceProvider(provider);
-      case SessionCommand.SetAudited set -> access = access.withAudited(set.rule(), set.present());
+      case SessionCommand.SetAudited set -> {
+        access = access.withAudited(set.rule(), set.present());
+        requireRoom(access.audited().size(), MAX_PRIVILEGES, "audit rules");
+      }
     }
+  }
+
+  private void setPrivilege(SessionCommand.SetPrivilege set) {
+    Role role = existingRole(set.role()).with(set.privilege(), set.denial(), set.present());
+    requireRoom(
+        role.granted().size() + role.denied().size(), MAX_PRIVILEGES, "privileges in one role");
+    access = access.withRole(set.role(), role);
   }
 
   private void replaceRole(SessionCommand.ReplaceRole change) {
