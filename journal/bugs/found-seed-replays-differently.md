@@ -25,7 +25,7 @@ earlier. Java does not allow that.
 Between the two uses lies `Block next = more ? get(...) : block`. The C2 compiler allocates neither block. When compiled code meets a branch that it has
 never seen, it must make them for the interpreter, and with `ReduceAllocationMerges` it makes only the one that was chosen. The other is null, though it
 is still in use. Seventeen lines show this every time on Temurin 25.0.3, and never with the optimization off. They are now `CompilerOptionsTest`.
-That explains why only a warm JVM showed it, and only once.
+That explains why only a warm JVM showed it, and only once. Seed 8 then differed in both of two more JVMs, and in neither of two with it off.
 
 So it was no fault of the test tools, as I had filed it. A real node could have refused a read so. Where null has a meaning, such as "no such row", it
 could have given a wrong answer, though none was seen. Rewriting that line would have left every other choice between two new objects, so the

@@ -126,7 +126,8 @@ public final class Main implements Callable<Integer> {
     }
     NoisyRun.Result result =
         NoisyRun.of(
-            new NoisyRun.Plan(firstSeed, noisyNodes, NOISY_TRAVERSALS / noisyNodes, 30), trouble);
+            new NoisyRun.Plan(firstSeed, noisyNodes, NOISY_TRAVERSALS / noisyNodes, 30, true),
+            trouble);
     PrintWriter out = spec.commandLine().getOut();
     result.counts().forEach((what, count) -> out.printf("%8d %s%n", count, what));
     out.println(summary("Traversals", result.traversals()));

@@ -178,6 +178,11 @@ final class SlowNodes {
     duties.clear();
     tallies.clear();
     long now = loop.nowNanos();
+    for (NodeInfo node : state.image().nodes()) {
+      if (!node.alive()) {
+        caseOf(node).history.cutShort();
+      }
+    }
     lapses.review(now);
     for (NodeInfo node : state.image().nodes()) {
       Case known = caseOf(node);

@@ -56,7 +56,7 @@ public final class NoisyRun {
   private int running;
 
   /** What to run. There are as many writes as traversals, and both are counted for each node. */
-  public record Plan(long seed, int nodes, int traversalsASecond, int seconds) {}
+  public record Plan(long seed, int nodes, int traversalsASecond, int seconds, boolean spells) {}
 
   /** What a run found. The counts are by what was counted. */
   public record Result(Latencies traversals, Latencies writes, SortedMap<String, Long> counts) {}
@@ -100,6 +100,9 @@ public final class NoisyRun {
             }),
         LIMIT);
     Noise.begin(plan.seed, simulation, cluster);
+    if (plan.spells) {
+      Noise.beginSpells(plan.seed, simulation, cluster);
+    }
     offer(WARM_UP_SECONDS);
     trouble.begin(simulation, cluster, cluster.storage().getFirst());
     Result result = offer(plan.seconds);

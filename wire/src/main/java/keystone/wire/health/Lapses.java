@@ -58,6 +58,11 @@ public final class Lapses {
               : new Lapse(current.firstNanos, nowNanos, current.typical);
     }
 
+    /** Its present lapse is not ending by itself, so its length says nothing of others. */
+    public void cutShort() {
+      current = current == null ? null : new Lapse(current.firstNanos, current.lastNanos, false);
+    }
+
     public boolean isInLapse(long nowNanos) {
       return current != null && nowNanos - current.lastNanos < TOGETHER_NANOS;
     }

@@ -16,11 +16,11 @@ public final class Thresholds {
   public static final long WRITE_MARGIN_NANOS = MILLISECONDS.toNanos(25);
 
   /**
-   * Stand-ins are cold for a second or two, and every partition has two new terms and a join. A
-   * longer lapse than the longest patience may have been cut short by a suspicion.
+   * Stand-ins are cold for a second or two, and every partition has two new terms and a join. That
+   * work makes its peers late in their turn.
    */
   public static final Remedy BENCHING =
-      new Remedy(MILLISECONDS.toNanos(500), 300, MILLISECONDS.toNanos(375), SECONDS.toNanos(30));
+      new Remedy(SECONDS.toNanos(2), 1200, MILLISECONDS.toNanos(1500), MINUTES.toNanos(2));
 
   /**
    * A new leader runs uncompiled, and has to learn the cluster's loads and lapses. But every query

@@ -63,13 +63,38 @@ final class JudgeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 20, 0", "1, 60, 0", "5, 20, 50", "5, 200, 0", "50, 200, 275", "500, 450, 0"})
+  @CsvSource({
+    "0, 20, 0",
+    "1, 60, 0",
+    "5, 20, 50",
+    "5, 200, 0",
+    "50, 200, 275",
+    "50, 800, 1025",
+    "500, 1900, 0"
+  })
   void lapsesAreWaitedOutIfTheyAreCommonAndCostLessThanABenching(
       int count, long millis, long expectedMillis) {
     long[] lapses = LongStream.generate(() -> nanos(millis)).limit(count).toArray();
 
     assertThat(NANOSECONDS.toMillis(Judge.patienceNanos(Thresholds.BENCHING, 24, lapses)))
         .isEqualTo(expectedMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 150", "true, 0"})
+  void onlyLapsesThatEndByThemselvesEarnPatience(boolean cutShort, long expectedMillis) {
+    Lapses lapses = new Lapses(Thresholds.BENCHING);
+    for (int peer = 0; peer < 24; peer++) {
+      Lapses.History history = lapses.add();
+      history.note(0, true);
+      history.note(nanos(100), true);
+      if (cutShort) {
+        history.cutShort();
+      }
+    }
+    lapses.review(nanos(1000));
+
+    assertThat(lapses.add().conduct(nanos(1000)).patienceNanos()).isEqualTo(nanos(expectedMillis));
   }
 
   @ParameterizedTest
