@@ -69,7 +69,9 @@ class LabelsTest {
 
   private void aKeyNeedsItsLabelToBeUnused() throws IOException {
     String key = "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS KEY";
-    assertThatThrownBy(() -> cluster.query(key)).hasMessageContaining("a label that has vertices");
+    cluster.query(key);
+    assertThat(cluster.query("SHOW CONSTRAINTS WHERE name = 'Shop_id' AND NOT isKey")).hasSize(1);
+    cluster.query("DROP CONSTRAINT Shop_id");
     cluster.query("MATCH (s:Shop) REMOVE s:Shop");
     cluster.query(key);
     assertThatThrownBy(() -> cluster.query("MATCH (c:Client) SET c:Shop"))

@@ -22,6 +22,7 @@ import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
@@ -213,14 +214,23 @@ public final class MemoryCluster implements ImportTarget {
 
   /** Gives an empty label a unique constraint beside its key. */
   synchronized void declareUnique(String label, String... names) {
-    defineNames(List.of(label), List.of(), List.of(names));
+    declare(ConstraintType.UNIQUE_VERTICES, label, names);
+  }
+
+  /** The same for any constraint, on a label or a type. */
+  synchronized void declare(ConstraintType type, String label, String... names) {
+    defineNames(
+        type.onEdges() ? List.of() : List.of(label),
+        type.onEdges() ? List.of(label) : List.of(),
+        List.of(names));
     List<Integer> properties = Stream.of(names).map(catalog.properties()::token).toList();
     int id = uniques.size();
     uniques.add(
         new Unique(
             id,
             "unique" + id,
-            catalog.labels().token(label),
+            type,
+            (type.onEdges() ? catalog.types() : catalog.labels()).token(label),
             properties,
             Unique.FIRST_ENTRY_LABEL + id,
             Unique.State.READY,

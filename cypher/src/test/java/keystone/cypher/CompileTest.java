@@ -11,6 +11,7 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.cypher.parse.Limits;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.IndexType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +136,14 @@ class CompileTest {
             WithProcedures.compile(
                     "CREATE CONSTRAINT k IF NOT EXISTS FOR (a:A) REQUIRE a.id IS KEY")
                 .statement())
-        .isEqualTo(new SchemaCommand.CreateConstraint("k", true, "A", List.of("id"), true));
+        .isEqualTo(
+            new SchemaCommand.CreateConstraint(
+                "k",
+                true,
+                new ConstraintType(ConstraintType.Kind.KEY, false, List.of()),
+                "A",
+                List.of("id"),
+                true));
     assertThat(WithProcedures.compile("CREATE INDEX FOR ()-[t:T]-() ON (t.a, t.b)").statement())
         .isEqualTo(
             new SchemaCommand.CreateIndex(

@@ -3,6 +3,7 @@ package keystone.query;
 import java.util.List;
 import java.util.Map;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.catalog.Catalog;
 import keystone.query.graph.Graph;
 import keystone.query.result.Counter;
 import keystone.query.result.RowSink;
@@ -34,6 +35,23 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
           case SchemaCommand.CreateIndex _ -> Counter.INDEXES_ADDED;
           case SchemaCommand.DropIndex _ -> Counter.INDEXES_REMOVED;
         };
-    return new Summary(Map.of(counter, 1L), null, null);
+    return new Summary(
+        Map.of(counter, 1L), null, null, List.of(), noticeOfKey(graph.draftCatalog()));
+  }
+
+  /** IS UNIQUE asks for less than a key gives. */
+  private @Nullable String noticeOfKey(Catalog catalog) {
+    if (!(command instanceof SchemaCommand.CreateConstraint made)
+        || !made.mayBeKey()
+        || made.type().requiresValues()) {
+      return null;
+    }
+    String property = made.properties().getFirst();
+    return catalog.keyProperty(catalog.labels().token(made.label()))
+            != catalog.properties().token(property)
+        ? null
+        : ("`%s` is now the key of `%s`: every such node must have it, as an integer or a string, and cannot change it."
+                + " To make it only unique, drop the constraint and create it with OPTIONS {key: false}.")
+            .formatted(property, made.label());
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.IndexKind;
 import keystone.model.catalog.IndexType;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * key,NAME,LABEL,PROPERTY,whether it says IS KEY
  * unique,NAME,LABEL,PROPERTY...
+ * constraint,NAME,KIND,whether it is on edges,VALUE_TYPE,LABEL_OR_TYPE,PROPERTY...
  * node-index,NAME,LABEL,PROPERTY...
  * edge-index,NAME,TYPE,PROPERTY...
  * node-search,NAME,KIND,ANALYZER,the number of labels,LABEL...,PROPERTY...
@@ -26,10 +28,47 @@ import org.jspecify.annotations.Nullable;
  * time,TYPE,PROPERTY,RECENT_WINDOW[,RETENTION_SECONDS,UNIT,DROP_LATE_EDGES,ALLOW_OTHER_TIMES]
  * </pre>
  */
-record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
+record ExportedSchema(
+    List<Key> keys, List<Constraint> constraints, List<Rule> rules, List<Time> times) {
   record Key(String name, String label, String property, boolean saysKey) {}
 
-  /** A unique constraint or an index. */
+  record Constraint(String name, ConstraintType type, String labelOrType, List<String> properties) {
+    static Constraint of(Unique unique, Catalog catalog) {
+      return new Constraint(
+          unique.name(),
+          unique.type(),
+          unique.subject(catalog),
+          unique.properties().stream().map(catalog.properties()::name).toList());
+    }
+
+    static Constraint read(List<String> row) {
+      if (row.getFirst().equals("unique")) {
+        return new Constraint(
+            row.get(1), ConstraintType.UNIQUE_VERTICES, row.get(2), row.subList(3, row.size()));
+      }
+      List<String> valueTypes =
+          row.get(4).isEmpty() ? List.of() : List.of(row.get(4).split(" \\| ", -1));
+      return new Constraint(
+          row.get(1),
+          new ConstraintType(
+              ConstraintType.Kind.valueOf(row.get(2)),
+              Boolean.parseBoolean(row.get(3)),
+              valueTypes),
+          row.get(5),
+          row.subList(6, row.size()));
+    }
+
+    List<String> cells() {
+      return row(
+          type.equals(ConstraintType.UNIQUE_VERTICES)
+              ? List.of("unique", name, labelOrType)
+              : List.of(
+                  "constraint", name, type.kind(), type.onEdges(), type.valueType(), labelOrType),
+          properties);
+    }
+  }
+
+  /** An index. */
   record Rule(
       Kind kind, String name, IndexType type, List<String> labelsOrTypes, List<String> properties) {
     static Rule read(Kind kind, List<String> row) {
@@ -55,7 +94,6 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
   record Time(String type, String property, long recentWindow, @Nullable Retention retention) {}
 
   enum Kind {
-    UNIQUE("unique"),
     VERTEX_INDEX("node-index"),
     EDGE_INDEX("edge-index"),
     VERTEX_SEARCH("node-search"),
@@ -87,22 +125,12 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
                     catalog.properties().name(key.property()),
                     key.saysKey()))
             .toList(),
-        Stream.concat(
-                catalog.uniques().stream()
-                    .filter(Unique::isReady)
-                    .map(each -> ruleOf(each, catalog)),
-                catalog.declaredIndexes().stream().map(each -> ruleOf(each, catalog)))
+        catalog.uniques().stream()
+            .filter(Unique::isReady)
+            .map(each -> Constraint.of(each, catalog))
             .toList(),
+        catalog.declaredIndexes().stream().map(each -> ruleOf(each, catalog)).toList(),
         catalog.timeProperties().stream().map(time -> timeOf(time, catalog)).toList());
-  }
-
-  static Rule ruleOf(Unique unique, Catalog catalog) {
-    return new Rule(
-        Kind.UNIQUE,
-        unique.name(),
-        IndexType.RANGE,
-        List.of(catalog.labels().name(unique.label())),
-        unique.properties().stream().map(catalog.properties()::name).toList());
   }
 
   static Rule ruleOf(Index index, Catalog catalog) {
@@ -119,12 +147,14 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
   /** Passes over rows of other kinds. */
   static ExportedSchema read(List<List<String>> rows) {
     ExportedSchema schema =
-        new ExportedSchema(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new ExportedSchema(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (List<String> row : rows) {
       switch (row.getFirst()) {
         case "key" ->
             schema.keys.add(
                 new Key(row.get(1), row.get(2), row.get(3), Boolean.parseBoolean(row.get(4))));
+        case "unique", "constraint" -> schema.constraints.add(Constraint.read(row));
         case "time" ->
             schema.times.add(
                 new Time(
@@ -146,6 +176,7 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
     List<List<String>> rows = new ArrayList<>();
     keys.forEach(key ->
         rows.add(row(List.of("key", key.name, key.label, key.property, key.saysKey), List.of())));
+    constraints.forEach(constraint -> rows.add(constraint.cells()));
     rules.forEach(rule -> rows.add(rule.cells()));
     times.forEach(time ->
         rows.add(

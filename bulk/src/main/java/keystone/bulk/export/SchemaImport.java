@@ -6,20 +6,23 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
-import keystone.bulk.export.ExportedSchema.Kind;
 import keystone.bulk.export.ExportedSchema.Rule;
 import keystone.bulk.export.ExportedSchema.Time;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
+import keystone.model.catalog.Unique;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.wire.directory.SessionCommand;
 
@@ -47,6 +50,7 @@ final class SchemaImport {
 
   /** Returns what to tell the user once the rows are loaded too. */
   List<String> apply(ExportedSchema schema) {
+    schema.constraints().forEach(this::create);
     schema.rules().forEach(this::create);
     schema.times().forEach(this::declare);
     if (!undoing.isEmpty()) {
@@ -62,42 +66,62 @@ final class SchemaImport {
     undoing.forEach(this::change);
   }
 
+  private void create(ExportedSchema.Constraint exported) {
+    ConstraintType type = exported.type();
+    Defined own = define(type.onEdges(), List.of(exported.labelOrType()), exported.properties());
+    int subject = own.subjects.getFirst();
+    Optional<String> equal =
+        own.catalog.declaredUniques().stream()
+            .filter(each -> each.isLike(type, subject, own.properties))
+            .map(Unique::name)
+            .findAny();
+    String name = nameFor(exported.name(), equal, own.catalog);
+    if (equal.isEmpty()) {
+      createUnique(new SessionCommand.DeclareUnique(name, type, subject, own.properties, false));
+    }
+  }
+
   private void create(Rule exported) {
     boolean onEdges = exported.kind().isOnEdges();
-    List<String> subject = exported.labelsOrTypes();
-    List<String> names = exported.properties().stream().map(renaming).toList();
-    Catalog catalog =
-        target.defineNames(onEdges ? List.of() : subject, onEdges ? subject : List.of(), names);
-    Optional<Rule> equal =
-        Stream.concat(
-                catalog.declaredUniques().stream()
-                    .map(each -> ExportedSchema.ruleOf(each, catalog)),
-                catalog.declaredIndexes().stream()
-                    .map(each -> ExportedSchema.ruleOf(each, catalog)))
-            .filter(rule ->
-                rule.equals(
-                    new Rule(exported.kind(), rule.name(), exported.type(), subject, names)))
+    Defined own = define(onEdges, exported.labelsOrTypes(), exported.properties());
+    Optional<String> equal =
+        own.catalog.declaredIndexes().stream()
+            .filter(each ->
+                each.isLike(exported.type().kind(), onEdges, own.properties)
+                    && Set.copyOf(own.catalog.subjectsOf(each))
+                        .equals(Set.copyOf(exported.labelsOrTypes())))
+            .map(Index::name)
             .findAny();
-    String name =
-        equal
-            .map(Rule::name)
-            .orElseGet(() -> ClusterImportTarget.freeName(exported.name(), catalog));
-    if (!name.equals(exported.name())) {
-      notes.add("The export's %s is named %s in this cluster.".formatted(exported.name(), name));
-    }
-    if (equal.isPresent()) {
-      return;
-    }
-    List<Integer> tokens =
-        subject.stream().map((onEdges ? catalog.types() : catalog.labels())::token).toList();
-    List<Integer> properties = names.stream().map(catalog.properties()::token).toList();
-    if (exported.kind() == Kind.UNIQUE) {
-      createUnique(new SessionCommand.DeclareUnique(name, tokens.getFirst(), properties));
-    } else {
-      change(new SessionCommand.CreateIndex(name, exported.type(), onEdges, tokens, properties));
+    String name = nameFor(exported.name(), equal, own.catalog);
+    if (equal.isEmpty()) {
+      change(
+          new SessionCommand.CreateIndex(
+              name, exported.type(), onEdges, own.subjects, own.properties));
       undoing.push(new SessionCommand.DropIndex(name));
       indexes++;
     }
+  }
+
+  /** The cluster's tokens for some labels or types, and for properties. */
+  private record Defined(Catalog catalog, List<Integer> subjects, List<Integer> properties) {}
+
+  private Defined define(boolean onEdges, List<String> subjects, List<String> properties) {
+    List<String> names = properties.stream().map(renaming).toList();
+    Catalog catalog =
+        target.defineNames(onEdges ? List.of() : subjects, onEdges ? subjects : List.of(), names);
+    return new Defined(
+        catalog,
+        subjects.stream().map((onEdges ? catalog.types() : catalog.labels())::token).toList(),
+        names.stream().map(catalog.properties()::token).toList());
+  }
+
+  /** Takes the name of what the cluster has that is like it, if anything. */
+  private String nameFor(String exported, Optional<String> equal, Catalog catalog) {
+    String name = equal.orElseGet(() -> ClusterImportTarget.freeName(exported, catalog));
+    if (!name.equals(exported)) {
+      notes.add("The export's %s is named %s in this cluster.".formatted(exported, name));
+    }
+    return name;
   }
 
   private void createUnique(SessionCommand.DeclareUnique unique) {
@@ -108,8 +132,9 @@ final class SchemaImport {
         throw e;
       }
       throw new BulkException(
-          "the cluster's own vertices break the export's constraint %s. %s. To load the rows alone, pass --skip-schema."
-              .formatted(unique.name(), e.getMessage()),
+          "the cluster's own %s break the export's constraint %s. %s. To load the rows alone, pass --skip-schema."
+              .formatted(
+                  unique.type().onEdges() ? "edges" : "vertices", unique.name(), e.getMessage()),
           e);
     }
     Stream.ofNullable(target.catalog().unique(unique.name()))

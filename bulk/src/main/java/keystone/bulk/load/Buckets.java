@@ -34,6 +34,9 @@ final class Buckets implements AutoCloseable {
   /** The ids of edges that are left out, in the bucket of each half that was spilled. */
   final Spill dropped;
 
+  /** The entries of edges' unique constraints, as vertices. */
+  final Spill edgeEntries;
+
   private final List<Layout> files;
 
   private final Crew crew;
@@ -69,6 +72,7 @@ final class Buckets implements AutoCloseable {
     outgoing = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
     incoming = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
     dropped = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
+    edgeEntries = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
   }
 
   int count() {
@@ -89,6 +93,7 @@ final class Buckets implements AutoCloseable {
     long largestBytes = Math.max(outgoing.largestExtentBytes(), incoming.largestExtentBytes());
     for (int bucket = 0; bucket < count; bucket++) {
       largestBytes = Math.max(largestBytes, vertices.whole(bucket).sizeBytes());
+      largestBytes = Math.max(largestBytes, edgeEntries.whole(bucket).sizeBytes());
     }
     return memoryBytes / SLICES_PER_WORKER / Math.max(1, largestBytes);
   }
@@ -130,14 +135,14 @@ final class Buckets implements AutoCloseable {
 
   /** Frees one worker's files, which takes long enough to be worth doing side by side. */
   void discard(int worker) throws IOException {
-    for (Spill spill : List.of(vertices, outgoing, incoming, dropped)) {
+    for (Spill spill : List.of(vertices, outgoing, incoming, dropped, edgeEntries)) {
       spill.discard(worker);
     }
   }
 
   @Override
   public void close() throws IOException {
-    for (Spill spill : List.of(vertices, outgoing, incoming, dropped)) {
+    for (Spill spill : List.of(vertices, outgoing, incoming, dropped, edgeEntries)) {
       spill.close();
     }
   }

@@ -1,5 +1,6 @@
 package keystone.bulk.load;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -7,10 +8,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
+import keystone.bulk.mapping.Layout;
+import keystone.bulk.spill.Spill;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
+import keystone.model.catalog.UniqueEntries;
+import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that an import's vertices get for unique constraints (U7). They are spilled as
@@ -27,29 +34,80 @@ final class Entries {
   /** The constraints on any of a row's labels. */
   List<Unique> constraintsOn(List<String> labels) {
     return catalog.enforcedUniques().stream()
-        .filter(unique -> labels.contains(catalog.labels().name(unique.label())))
+        .filter(unique -> !unique.type().onEdges() && labels.contains(unique.subject(catalog)))
         .toList();
   }
 
-  /** The labels of the entries that vertices with these identifying labels can have. */
-  static IntStream labelsFor(int[] carriers, Catalog catalog) {
-    return covering(carriers, catalog).mapToInt(Unique::entryLabel);
+  /**
+   * The labels of the entries that vertices with these identifying labels, and edges of these
+   * types, can have.
+   */
+  static IntStream labelsFor(int[] carriers, int[] types, Catalog catalog) {
+    return covering(catalog.enforcedUniques(), carriers, types, catalog)
+        .mapToInt(Unique::entryLabel);
   }
 
-  /** Fails unless the spilled entries are those that the constraints call for behind the fence. */
-  void requireCurrent(int[] carriers, Catalog fenced) {
-    Set<Integer> now = covering(carriers, fenced).map(Unique::id).collect(Collectors.toSet());
+  /** Fails unless the rows were held to the constraints that there are behind the fence. */
+  void requireCurrent(int[] carriers, int[] types, Catalog fenced) {
+    Set<Integer> now =
+        covering(fenced.enforcedUniques(), carriers, types, fenced)
+            .map(Unique::id)
+            .collect(Collectors.toSet());
     Set<Integer> before =
-        catalog.enforcedUniques().stream()
-            .filter(unique ->
-                Arrays.stream(carriers)
-                    .anyMatch(carrier -> UniqueCover.of(unique, carrier, fenced) != null))
+        covering(catalog.enforcedUniques(), carriers, types, fenced)
             .map(Unique::id)
             .collect(Collectors.toSet());
     if (!now.equals(before)) {
       throw new BulkException(
-          "a unique constraint on these labels was created or dropped while the files were read. Import them again.");
+          "a constraint on these labels or types was created or dropped while the files were read. Import them again.");
     }
+  }
+
+  /** Spills the entry for some values, and those that it rules out. None counts as a vertex. */
+  static void spill(
+      Unique unique,
+      List<@Nullable Object> values,
+      PropertyMap row,
+      long origin,
+      Buckets buckets,
+      Spill spill,
+      int worker)
+      throws IOException {
+    List<VertexId> equal =
+        unique.type().hasEntries() ? UniqueEntries.ofAllEqual(unique, values) : List.of();
+    VertexId own = equal.size() == 1 ? equal.getFirst() : UniqueEntries.of(unique, values);
+    for (VertexId entry : equal) {
+      ByteWriter out = spill.add(worker, buckets.of(entry), 0);
+      int start =
+          RecordFormat.begin(
+              out,
+              entry.equals(own) ? 0 : RecordFormat.ONLY_CHECKED,
+              entry,
+              RecordFormat.NO_END,
+              origin);
+      SpilledProperties.write(out, row);
+      RecordFormat.end(out, start);
+    }
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /** The column of a file that a message about a constraint names. */
+  static int columnOf(Unique unique, Layout file, Catalog catalog) {
+    return file.cells().properties().stream()
+        .filter(
+            property -> unique.properties().contains(catalog.properties().token(property.name())))
+        .mapToInt(Layout.Property::column)
+        .findFirst()
+        .orElse(idColumnOf(file));
+  }
+
+  static int idColumnOf(Layout file) {
+    return file instanceof Layout.Vertices vertices && vertices.id() != null
+        ? vertices.id().column()
+        : 0;
   }
 
   static Unique constraintOf(VertexId entry, Catalog catalog) {
@@ -59,12 +117,14 @@ final class Entries {
         .orElseThrow();
   }
 
-  private static Stream<Unique> covering(int[] carriers, Catalog catalog) {
-    return Arrays.stream(carriers)
-        .boxed()
-        .flatMap(carrier -> UniqueCover.ofCarrier(carrier, catalog).stream())
-        .map(UniqueCover::unique)
-        .filter(unique -> !unique.isDropped())
-        .distinct();
+  /** Those of some constraints that bind such vertices or edges. */
+  static Stream<Unique> covering(
+      List<Unique> constraints, int[] carriers, int[] types, Catalog catalog) {
+    return constraints.stream()
+        .filter(unique ->
+            unique.type().onEdges()
+                ? Arrays.stream(types).anyMatch(type -> type == unique.label())
+                : Arrays.stream(carriers)
+                    .anyMatch(carrier -> UniqueCover.of(unique, carrier, catalog) != null));
   }
 }

@@ -19,6 +19,7 @@ import keystone.bulk.mapping.Layout;
 import keystone.bulk.mapping.Mapping;
 import keystone.bulk.table.Problems;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
 
 /**
  * Loads files into a live cluster, all or nothing.
@@ -114,7 +115,8 @@ public final class Importer {
     if (crew.leads()) {
       target.fence(
           IntStream.concat(
-                  IntStream.of(usedLabels), Entries.labelsFor(usedLabels, target.catalog()))
+                  IntStream.of(usedLabels),
+                  Entries.labelsFor(usedLabels, names.usedTypes(), target.catalog()))
               .toArray(),
           names.usedTypes());
     }
@@ -124,7 +126,7 @@ public final class Importer {
     labels.recheck(catalog);
     names.requireStampsCurrent(catalog);
     times.requireCurrent(names.usedTypes(), catalog);
-    entries.requireCurrent(usedLabels, catalog);
+    entries.requireCurrent(usedLabels, names.usedTypes(), catalog);
     mapping.requireStoredTypes(target, crew);
     EdgeIds edgeIds = new EdgeIds(target, buckets);
     Linker linker = link(catalog, buckets, edgeIds, dangling);
@@ -139,6 +141,7 @@ public final class Importer {
       forEachBucket("Writing segments", buckets, (worker, at) -> builder.build(worker, at, linker));
       judgeEnds(linker);
     }
+    checkEdgeConstraints(names.usedTypes(), linker, builder);
     ImportSummary summary =
         new ImportSummary(
             crew.numbers(buckets.total(buckets.vertices)).sum(),
@@ -173,6 +176,29 @@ public final class Importer {
                 + ".");
     Shuffle.complete(crew, workers, buckets, buckets.incoming, "ends");
     return linker;
+  }
+
+  private void checkEdgeConstraints(int[] types, Linker linker, SegmentBuilder builder) {
+    List<Unique> constraints =
+        Entries.covering(linker.catalog().enforcedUniques(), new int[0], types, linker.catalog())
+            .toList();
+    if (constraints.isEmpty()) {
+      return;
+    }
+    Buckets buckets = linker.buckets();
+    Problems breaches = new Problems();
+    EdgeConstraints edges = new EdgeConstraints(constraints, linker, builder, breaches);
+    forEachBucket("Checking constraints", buckets, edges::check);
+    breaches.pool(crew).throwIfAny("Edges that break a constraint: " + breaches.count() + ".");
+    Shuffle.complete(crew, workers, buckets, buckets.edgeEntries, "entries");
+    forEachBucket("Checking unique edges", buckets, edges::writeEntries);
+    linker
+        .duplicates()
+        .pool(crew)
+        .throwIfAny(
+            "Edges that repeat the values of a unique constraint: "
+                + linker.duplicates().count()
+                + ".");
   }
 
   private void judgeEnds(Linker linker) {

@@ -78,7 +78,7 @@ record Linker(
     }
   }
 
-  private void checkKeys(Records vertices) {
+  void checkKeys(Records vertices) {
     VertexColumn keys = vertices.owners().vertices();
     BitSet all = new BitSet();
     all.set(0, keys.size());
@@ -118,17 +118,11 @@ record Linker(
   }
 
   private void reportDuplicate(Origin origin, VertexId vertex, String problem) {
-    Layout.Vertices file = (Layout.Vertices) buckets.file(origin.file());
-    int column = file.id() == null ? 0 : file.id().column();
-    if (UniqueEntries.isEntry(vertex.label())) {
-      List<Integer> properties = Entries.constraintOf(vertex, catalog).properties();
-      column =
-          file.cells().properties().stream()
-              .filter(property -> properties.contains(catalog.properties().token(property.name())))
-              .mapToInt(Layout.Property::column)
-              .findFirst()
-              .orElse(column);
-    }
+    Layout file = buckets.file(origin.file());
+    int column =
+        UniqueEntries.isEntry(vertex.label())
+            ? Entries.columnOf(Entries.constraintOf(vertex, catalog), file, catalog)
+            : Entries.idColumnOf(file);
     file.cells().report(duplicates, origin.line(), column, describe(vertex) + " " + problem);
   }
 

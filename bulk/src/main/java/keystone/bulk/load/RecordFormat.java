@@ -52,6 +52,9 @@ final class RecordFormat {
 
   static final int END = 1;
 
+  /** The end in a vertex's record. */
+  static final VertexId NO_END = VertexId.of(0, 0);
+
   private RecordFormat() {}
 
   /** The tokens of a record whose keys are integers. */

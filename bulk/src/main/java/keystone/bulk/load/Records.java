@@ -14,6 +14,7 @@ import keystone.model.VertexId;
 import keystone.model.column.VertexSet;
 import keystone.model.io.ByteWriter;
 import keystone.store.segment.SegmentWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A slice of spilled records in memory, with the distinct vertices that own them. A worker loads
@@ -123,6 +124,16 @@ final class Records {
   }
 
   /** Spills an outgoing half as an incoming one. */
+  int type(int record) {
+    return RecordFormat.type(RecordFormat.tokens(bytes, offsets[record]));
+  }
+
+  @Nullable Object value(int record, int property) {
+    int at = offsets[record];
+    int from = RecordFormat.propertiesAt(bytes, at, RecordFormat.tokens(bytes, at));
+    return SpilledProperties.find(bytes, from, at + RecordFormat.length(bytes, at), property);
+  }
+
   void writeIncoming(int record, ByteWriter out) {
     out.writeLong(id(record));
     out.writeRaw(bytes, offsets[record], RecordFormat.length(bytes, offsets[record]));

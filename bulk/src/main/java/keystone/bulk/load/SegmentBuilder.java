@@ -28,7 +28,7 @@ record SegmentBuilder(Buckets buckets, EdgeIds edgeIds, Catalog catalog, Uploads
     List<Spill.Slice> incoming = buckets.incoming.slices(bucket);
     LongSet dropped = linker == null ? droppedIds(bucket) : LongSet.of();
     long nextId = edgeIds.first(bucket);
-    int slices = Math.max(1, Math.max(outgoing.size(), incoming.size()));
+    int slices = sliceCount(bucket);
     Records rows = held.vertices().load(buckets.vertices.whole(bucket)).sort();
     for (int slice = 0; slice < slices; slice++) {
       Records ends = held.incoming().load(at(incoming, slice));
@@ -41,20 +41,31 @@ record SegmentBuilder(Buckets buckets, EdgeIds edgeIds, Catalog catalog, Uploads
       ends.sort();
       Records starts = held.outgoing().load(at(outgoing, slice)).numberFrom(nextId);
       nextId += starts.count();
-      Contents contents = new Contents(slice == 0 ? rows : Records.none(), starts, ends, dropped);
-      VertexColumn vertices = contents.vertices();
-      if (vertices.size() > 0) {
-        uploads.write(
-            vertices.get(0),
-            catalog,
-            Age.ANY,
-            1 + slice,
-            segment -> contents.write(vertices, segment));
-      }
+      upload(new Contents(slice == 0 ? rows : Records.none(), starts, ends, dropped), 1 + slice);
     }
   }
 
-  private LongSet droppedIds(int bucket) throws IOException {
+  /** Writes further sorted rows of a bucket, above its other segments. */
+  void addRows(int bucket, Records rows) {
+    upload(
+        new Contents(rows, Records.none(), Records.none(), LongSet.of()), 1 + sliceCount(bucket));
+  }
+
+  private int sliceCount(int bucket) {
+    return Math.max(
+        1,
+        Math.max(buckets.outgoing.slices(bucket).size(), buckets.incoming.slices(bucket).size()));
+  }
+
+  private void upload(Contents contents, int run) {
+    VertexColumn vertices = contents.vertices();
+    if (vertices.size() > 0) {
+      uploads.write(
+          vertices.get(0), catalog, Age.ANY, run, segment -> contents.write(vertices, segment));
+    }
+  }
+
+  LongSet droppedIds(int bucket) throws IOException {
     LongSet ids = new LongOpenHashSet();
     for (ByteReader in = new ByteReader(buckets.dropped.whole(bucket).read());
         in.remaining() > 0; ) {

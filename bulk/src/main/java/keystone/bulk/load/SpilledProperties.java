@@ -6,6 +6,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.ValueCodec;
 import keystone.store.segment.SegmentWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a spilled record. Each property is a varint (token * 16 + form) and a value. Forms 1
@@ -69,17 +70,46 @@ final class SpilledProperties {
       int token = head >>> FORM_BITS;
       int form = head & ((1 << FORM_BITS) - 1);
       if (form <= Long.BYTES) {
-        long zigzag = RecordFormat.longAt(bytes, in.skip(form)) & -1L >>> (Long.SIZE - 8 * form);
-        segment.putLong(token, zigzag >>> 1 ^ -(zigzag & 1));
+        segment.putLong(token, readInteger(in, form));
       } else if (form == DOUBLE) {
         segment.putDouble(token, in.readDouble());
       } else if (form == OBJECT) {
-        ByteReader value = new ByteReader(bytes, in.position(), in.remaining());
-        segment.put(token, ValueCodec.read(value));
-        in.skip(value.position() - in.position());
+        segment.put(token, readObject(in));
       } else {
         segment.putBoolean(token, form == TRUE);
       }
     }
+  }
+
+  /** One property's value, or null. */
+  static @Nullable Object find(byte[] bytes, int from, int to, int token) {
+    for (ByteReader in = new ByteReader(bytes, from, to - from); in.remaining() > 0; ) {
+      int head = in.readVarInt();
+      int form = head & ((1 << FORM_BITS) - 1);
+      Object value =
+          switch (form) {
+            case DOUBLE -> (Object) in.readDouble();
+            case FALSE, TRUE -> (Object) (form == TRUE);
+            case OBJECT -> readObject(in);
+            default -> (Object) readInteger(in, form);
+          };
+      if (head >>> FORM_BITS == token) {
+        return value;
+      }
+    }
+    return null;
+  }
+
+  private static long readInteger(ByteReader in, int form) {
+    long zigzag = RecordFormat.longAt(in.array(), in.skip(form)) & -1L >>> (Long.SIZE - 8 * form);
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+
+  /** With a reader of its own, so that the caller's need not be allocated. */
+  private static @Nullable Object readObject(ByteReader in) {
+    ByteReader own = new ByteReader(in.array(), in.position(), in.remaining());
+    Object value = ValueCodec.read(own);
+    in.skip(own.position() - in.position());
+    return value;
   }
 }

@@ -28,7 +28,6 @@ record VertexSink(
     Entries entries,
     Buckets buckets)
     implements FileScan.Sink<Layout.Vertices> {
-  private static final VertexId NO_END = VertexId.of(0, 0);
 
   private record RowLabels(String identifying, int token, int[] marks, List<Unique> uniques) {}
 
@@ -52,7 +51,7 @@ record VertexSink(
         continue;
       }
       ByteWriter out = buckets.vertices.add(worker, buckets.of(vertex));
-      int start = RecordFormat.begin(out, 0, vertex, NO_END, rows.origin(row));
+      int start = RecordFormat.begin(out, 0, vertex, RecordFormat.NO_END, rows.origin(row));
       for (int mark : own.marks) {
         SpilledProperties.writeTrue(out, mark);
       }
@@ -89,16 +88,21 @@ record VertexSink(
             .<@Nullable Object>map(
                 property -> property == key ? owner.keyValue() : rows.value(property, row))
             .toList();
-    List<VertexId> equal = UniqueEntries.ofAllEqual(unique, values);
-    VertexId own = equal.size() == 1 ? equal.getFirst() : UniqueEntries.of(unique, values);
-    for (VertexId entry : equal) {
-      // It does not count as a vertex.
-      ByteWriter out = buckets.vertices.add(worker, buckets.of(entry), 0);
-      int type = entry.equals(own) ? 0 : RecordFormat.ONLY_CHECKED;
-      int start = RecordFormat.begin(out, type, entry, NO_END, rows.origin(row));
-      SpilledProperties.write(out, UniqueEntries.rowFor(owner));
-      RecordFormat.end(out, start);
+    String breach = unique.breachBy(values, entries.catalog());
+    if (breach != null) {
+      rows.reject(
+          row,
+          Entries.columnOf(unique, layout, entries.catalog()),
+          breach + ", which the constraint " + unique.name() + " forbids");
     }
+    Entries.spill(
+        unique,
+        values,
+        UniqueEntries.rowFor(owner),
+        rows.origin(row),
+        buckets,
+        buckets.vertices,
+        worker);
   }
 
   private static boolean define(

@@ -1,6 +1,7 @@
 package keystone.cypher.ast;
 
 import java.util.List;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.IndexType;
 import org.jspecify.annotations.Nullable;
 
@@ -8,16 +9,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SchemaCommand extends Statement {
 
   /**
-   * {@code CREATE CONSTRAINT FOR (n:Label) REQUIRE n.property IS UNIQUE}.
+   * {@code CREATE CONSTRAINT} of any kind.
    *
-   * @param required whether it says {@code IS KEY}, so that every vertex must have the properties
+   * @param label or the type, if it is on edges
+   * @param mayBeKey whether it becomes the key of a label that is empty and has none
    */
   record CreateConstraint(
       @Nullable String name,
       boolean ifNotExists,
+      ConstraintType type,
       String label,
       List<String> properties,
-      boolean required)
+      boolean mayBeKey)
       implements SchemaCommand {}
 
   /** {@code DROP CONSTRAINT name}. */

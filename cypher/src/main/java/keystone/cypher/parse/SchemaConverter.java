@@ -8,9 +8,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.IndexKind;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -75,23 +78,49 @@ final class SchemaConverter {
   }
 
   private SchemaCommand createConstraint(CreateConstraintContext context) {
-    conversion.refuse(context.commandOptions());
-    CommandNodePatternContext node = context.commandNodePattern();
-    ConstraintTypeContext type = context.constraintType();
-    if (node == null) {
-      throw conversion.unsupported(context.commandRelPattern(), "A constraint on relationships");
-    }
-    if (!(type instanceof ConstraintIsUniqueContext || type instanceof ConstraintKeyContext)) {
-      throw conversion.unsupported(type, "A constraint other than IS UNIQUE or IS KEY");
+    boolean onEdges = context.commandNodePattern() == null;
+    ParserRuleContext pattern =
+        onEdges ? context.commandRelPattern() : context.commandNodePattern();
+    ConstraintTypeContext rule = context.constraintType();
+    ConstraintType type =
+        switch (rule) {
+          case ConstraintIsUniqueContext _ ->
+              new ConstraintType(ConstraintType.Kind.UNIQUE, onEdges, List.of());
+          case ConstraintKeyContext _ ->
+              new ConstraintType(ConstraintType.Kind.KEY, onEdges, List.of());
+          case Cypher25Parser.ConstraintTypedContext typed ->
+              new ConstraintType(
+                  ConstraintType.Kind.TYPE,
+                  onEdges,
+                  new TypeConverter(conversion).propertyTypes(typed.type()));
+          default -> new ConstraintType(ConstraintType.Kind.EXISTENCE, onEdges, List.of());
+        };
+    if ((onEdges
+            ? Stream.of(Cypher25Parser.NODE)
+            : Stream.of(Cypher25Parser.REL, Cypher25Parser.RELATIONSHIP))
+        .anyMatch(word -> rule.getToken(word, 0) != null)) {
+      throw conversion.invalid(
+          rule, "This constraint does not allow " + type.element() + " patterns");
     }
     List<String> properties =
-        properties(node.variable(), type.getRuleContext(PropertyListContext.class, 0));
+        properties(
+            pattern.getRuleContext(VariableContext.class, 0),
+            rule.getRuleContext(PropertyListContext.class, 0));
+    if (properties.size() > 1 && !type.hasEntries()) {
+      throw conversion.invalid(rule, "A constraint of existence or type takes only one property");
+    }
+    Object key =
+        options(context.commandOptions(), "key").getOrDefault("key", new Expression.Literal(true));
+    if (!(key instanceof Expression.Literal(Boolean mayBeKey))) {
+      throw conversion.invalid(context.commandOptions(), "The option `key` is true or false");
+    }
     return new SchemaCommand.CreateConstraint(
         optionalName(context.commandNameExpression()),
         context.IF() != null,
-        tokenName(node.labelType().symbolicNameString()),
+        type,
+        labelsOrTypes(pattern).getFirst(),
         properties,
-        type instanceof ConstraintKeyContext);
+        mayBeKey && type.hasEntries() && !onEdges && properties.size() == 1);
   }
 
   private SchemaCommand createIndex(CreateIndexContext context) {
@@ -147,27 +176,38 @@ final class SchemaConverter {
     return names;
   }
 
-  /** The {@code indexConfig} of OPTIONS. Scripts made for Neo4j 5 also name a provider. */
-  private Map<String, Object> settings(@Nullable CommandOptionsContext context) {
-    Map<String, Object> settings = new LinkedHashMap<>();
+  /**
+   * The entries of OPTIONS. Beside one of its own, a command takes those that Neo4j's scripts have.
+   */
+  private Map<String, Expression> options(@Nullable CommandOptionsContext context, String own) {
+    Map<String, Expression> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     if (context == null) {
-      return settings;
+      return options;
     }
     MapContext map = context.mapOrParameter().map();
     if (map == null) {
       throw conversion.unsupported(context, "A parameter as OPTIONS");
     }
     for (int i = 0; i < map.propertyKeyName().size(); i++) {
-      String option = conversion.name(map.propertyKeyName(i));
-      if (option.equalsIgnoreCase("indexConfig")
-          && conversion.expression(map.expression(i))
-              instanceof Expression.MapLiteral(var entries)) {
-        entries.forEach((name, value) -> settings.put(name, literal(value, context)));
-      } else if (!option.equalsIgnoreCase("indexProvider")) {
-        throw conversion.invalid(
-            map.propertyKeyName(i), "OPTIONS takes only `indexConfig`, which is a map");
+      String name = conversion.name(map.propertyKeyName(i));
+      if (Stream.of(own, "indexConfig", "indexProvider").noneMatch(name::equalsIgnoreCase)) {
+        throw conversion.invalid(map.propertyKeyName(i), "The only option here is `" + own + "`");
       }
+      options.put(name, conversion.expression(map.expression(i)));
     }
+    return options;
+  }
+
+  private Map<String, Object> settings(@Nullable CommandOptionsContext context) {
+    Map<String, Object> settings = new LinkedHashMap<>();
+    Expression given = options(context, "indexConfig").get("indexConfig");
+    if (context == null || given == null) {
+      return settings;
+    }
+    if (!(given instanceof Expression.MapLiteral(var entries))) {
+      throw conversion.invalid(context, "The option `indexConfig` is a map");
+    }
+    entries.forEach((name, value) -> settings.put(name, literal(value, context)));
     return settings;
   }
 

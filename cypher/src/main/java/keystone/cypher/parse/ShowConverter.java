@@ -1,9 +1,14 @@
 package keystone.cypher.parse;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.Literal;
@@ -13,10 +18,10 @@ import keystone.cypher.ast.Query;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ComposableCommandClausesContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ReturnClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowCommandYieldContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintAllContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintCommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowDatabaseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowFunctionsContext;
@@ -57,11 +62,13 @@ final class ShowConverter {
                   : List.of(new Literal(indexes.showIndexType().getText())),
               indexes.showIndexesEnd().showCommandYieldWhere(),
               last);
-      case ShowConstraintAllContext constraints ->
+      case ShowConstraintCommandContext constraints ->
           show(
               conversion.procedure(context, "keystone.constraints"),
-              List.of(),
-              constraints.showConstraintsEnd().showCommandYieldWhere(),
+              kindOf(constraints),
+              constraints
+                  .getRuleContext(Cypher25Parser.ShowConstraintsEndContext.class, 0)
+                  .showCommandYieldWhere(),
               last);
       case ShowTransactionsContext transactions ->
           show(
@@ -95,8 +102,7 @@ final class ShowConverter {
               List.of(),
               databases.showCommandYieldWhere(),
               last);
-      case ShowConstraintCommandContext _ ->
-          throw conversion.unsupported(command, "SHOW for one kind of constraint");
+
       default -> throw conversion.unsupported(command);
     };
   }
@@ -138,6 +144,19 @@ final class ShowConverter {
                 body.orderBy(),
                 body.skip(),
                 body.limit())));
+  }
+
+  /** The entity type and the kind that the words before CONSTRAINTS name, each empty for any. */
+  private static List<Expression> kindOf(ShowConstraintCommandContext command) {
+    String words =
+        IntStream.range(0, command.getChildCount() - 1)
+            .mapToObj(at -> command.getChild(at).getText())
+            .collect(joining())
+            .toUpperCase(Locale.ROOT);
+    return Stream.of(List.of("NODE", "REL"), List.of("UNIQUE", "KEY", "EXIST", "TYPE"))
+        .<Expression>map(
+            choices -> new Literal(choices.stream().filter(words::contains).findAny().orElse("")))
+        .toList();
   }
 
   /** The transaction ids that a command names, as its procedure's arguments. */

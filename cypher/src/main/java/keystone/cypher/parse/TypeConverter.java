@@ -1,8 +1,12 @@
 package keystone.cypher.parse;
 
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import keystone.cypher.type.DeclaredType;
 import keystone.cypher.type.StaticType;
+import keystone.model.catalog.PropertyTypes;
 import keystone.model.value.ValueType;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -30,6 +34,40 @@ final class TypeConverter {
       throw conversion.invalid(context, "All types in a union must be nullable, or all NOT NULL");
     }
     return parts.size() == 1 ? parts.getFirst() : new DeclaredType.Union(parts);
+  }
+
+  /** The names of the alternatives in a constraint's type. */
+  List<String> propertyTypes(TypeContext context) {
+    DeclaredType type = convert(context);
+    Set<ValueType> single = EnumSet.noneOf(ValueType.class);
+    Set<ValueType> listed = EnumSet.noneOf(ValueType.class);
+    addKinds(type, single, listed);
+    List<String> names =
+        single.remove(ValueType.NULL) ? PropertyTypes.namesOf(single, listed) : null;
+    if (names == null || names.isEmpty()) {
+      throw conversion.invalid(
+          context,
+          "Invalid property type. A constraint takes types such as INTEGER or LIST<STRING NOT NULL>, and unions of them");
+    }
+    return names;
+  }
+
+  /** Adds the kinds of value that a type holds, and those of its lists' items. */
+  private static void addKinds(DeclaredType type, Set<ValueType> single, Set<ValueType> listed) {
+    switch (type) {
+      case DeclaredType.Simple(var kinds) ->
+          Stream.of(ValueType.values()).filter(kinds::includes).forEach(single::add);
+      case DeclaredType.Union(var parts) -> parts.forEach(part -> addKinds(part, single, listed));
+      case DeclaredType.NotNull(var inner) -> addKinds(inner, single, listed);
+      case DeclaredType.ListOf(var item) -> {
+        Set<ValueType> nested = EnumSet.noneOf(ValueType.class);
+        addKinds(item, listed, nested);
+        if (!nested.isEmpty()) {
+          listed.add(ValueType.LIST);
+        }
+      }
+      case DeclaredType.Storable _ -> single.add(ValueType.LIST);
+    }
   }
 
   private DeclaredType part(TypePartContext context) {

@@ -73,6 +73,7 @@ final class CatalogEditor {
    * values invalidate planned writes.
    */
   Catalog result() {
+    uniques.requireNoneOnExpiring(times.result());
     boolean fenced =
         addedRule
             || uniques.outdatesWriters(properties)
@@ -226,9 +227,7 @@ final class CatalogEditor {
   /** Its parts take the ids from this one on. */
   void createIndex(int firstId, SessionCommand.CreateIndex index) {
     for (Index other : indexes) {
-      if (other.onEdges() == index.onEdges()
-          && other.type().kind() == index.type().kind()
-          && other.properties().equals(index.properties())
+      if (other.isLike(index.type().kind(), index.onEdges(), index.properties())
           && Set.copyOf(other.declaredOn(indexes, properties))
               .equals(Set.copyOf(index.labelsOrTypes()))) {
         throw new KeystoneException(

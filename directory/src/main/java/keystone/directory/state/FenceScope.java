@@ -47,7 +47,11 @@ final class FenceScope {
     differing(old.keys(), next.keys()).forEach(key -> addWithCarriers(key.label()));
     differing(old.uniques(), next.uniques())
         .forEach(unique -> {
-          addWithCarriers(unique.label());
+          if (unique.type().onEdges()) {
+            types.add(unique.label());
+          } else {
+            addWithCarriers(unique.label());
+          }
           labels.add(unique.entryLabel());
         });
     // A write of any label may be blind only because no vertex can gain a label that has a key.

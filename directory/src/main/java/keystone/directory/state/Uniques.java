@@ -1,6 +1,7 @@
 package keystone.directory.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,9 @@ import java.util.stream.Collectors;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
@@ -39,7 +42,9 @@ final class Uniques {
         || names.subList(old.properties().names().size(), names.size()).stream()
             .filter(LabelMarks::isMark)
             .map(mark -> old.labels().token(LabelMarks.labelOf(mark)))
-            .anyMatch(label -> all.stream().anyMatch(unique -> unique.label() == label));
+            .anyMatch(label ->
+                all.stream()
+                    .anyMatch(unique -> !unique.type().onEdges() && unique.label() == label));
   }
 
   void declare(int id, SessionCommand.DeclareUnique declared, long session) {
@@ -51,12 +56,36 @@ final class Uniques {
             session);
     // An import's segments would come without entries.
     if (UniqueCover.ofConstraint(unique, old).stream()
-        .anyMatch(cover -> old.isClosed(cover.carrier()))) {
+        .anyMatch(cover ->
+            unique.type().onEdges()
+                ? isClosedType(cover.carrier())
+                : old.isClosed(cover.carrier()))) {
       throw new KeystoneException(
           ErrorCode.UNAVAILABLE,
           "The label is closed by an import or a schema change. Nothing was applied; retry");
     }
     all.add(unique);
+  }
+
+  private boolean isClosedType(int type) {
+    return old.fences().stream()
+        .flatMapToInt(fence -> Arrays.stream(fence.types()))
+        .anyMatch(closed -> closed == type);
+  }
+
+  /** An edge expires without a write, so its entry would stay, and keep its values taken. */
+  void requireNoneOnExpiring(List<TimeProperty> times) {
+    for (Unique unique : all) {
+      if (unique.type().onEdges()
+          && unique.type().hasEntries()
+          && !unique.isDropped()
+          && times.stream().anyMatch(time -> time.type() == unique.label() && time.expires())) {
+        throw new KeystoneException(
+            ErrorCode.UNSUPPORTED,
+            "The relationships of `%s` cannot both expire and have the unique constraint `%s`"
+                .formatted(unique.subject(old), unique.name()));
+      }
+    }
   }
 
   /** Adds one as it will be once its build has ended, for a preview. */
@@ -71,7 +100,7 @@ final class Uniques {
       throw new KeystoneException(
           ErrorCode.CONFLICT, "The constraint's build was lost with the proxy's session");
     }
-    requireNoneLike(unique.label(), unique.properties());
+    requireNoneLike(unique.type(), unique.label(), unique.properties());
     change(id, _ -> unique.entering(Unique.State.READY));
     return unique;
   }
@@ -130,11 +159,12 @@ final class Uniques {
   private Unique make(
       int id, SessionCommand.DeclareUnique declared, Unique.State state, long worker) {
     if (!declared.tentative()) {
-      requireNoneLike(declared.label(), declared.properties());
+      requireNoneLike(declared.type(), declared.label(), declared.properties());
     }
     return new Unique(
         id,
         declared.name(),
+        declared.type(),
         declared.label(),
         declared.properties(),
         freeEntryLabel(),
@@ -143,9 +173,9 @@ final class Uniques {
         worker);
   }
 
-  private void requireNoneLike(int label, List<Integer> properties) {
+  private void requireNoneLike(ConstraintType type, int label, List<Integer> properties) {
     for (Unique other : old.declaredUniques()) {
-      if (other.label() == label && other.properties().equals(properties)) {
+      if (other.isLike(type, label, properties)) {
         throw new KeystoneException(
             ErrorCode.SCHEMA_RULE_EXISTS,
             "An equivalent constraint, '" + other.name() + "', already exists");

@@ -57,6 +57,11 @@ public record Index(
     return new Index(id, name, type, onEdges, labelOrType, properties, 0, null, false);
   }
 
+  /** Whether it is the same as such another, if they are on the same labels or types. */
+  public boolean isLike(IndexKind kind, boolean edges, List<Integer> otherProperties) {
+    return type.kind() == kind && onEdges == edges && properties.equals(otherProperties);
+  }
+
   public boolean isRange() {
     return type.kind() == IndexKind.RANGE;
   }

@@ -3,11 +3,13 @@ package keystone.model.catalog;
 import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A unique constraint that is not its label's key. Each vertex that has the label and all of the
- * properties owns one of the constraint's {@link UniqueEntries entries}.
+ * A constraint that is not its label's key. If it is of uniqueness, each vertex or edge that it
+ * binds and that has all of the properties owns one of its {@link UniqueEntries entries}.
  *
+ * @param label or the type, if it is on edges
  * @param id from the same series as those of indexes, and never reused
  * @param entryLabel the internal label of its entries. It is reused once they have all been deleted
  * @param percent the share of partitions that the build, or the deletion of entries, has passed
@@ -16,6 +18,7 @@ import keystone.model.io.ByteWriter;
 public record Unique(
     int id,
     String name,
+    ConstraintType type,
     int label,
     List<Integer> properties,
     int entryLabel,
@@ -28,7 +31,7 @@ public record Unique(
   public static final int FIRST_ENTRY_LABEL = Catalog.FIRST_INTERNAL_LABEL + 1_024;
   public static final long NO_WORKER = 0;
 
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final State[] STATES = State.values();
 
   /** In each, an entry names a vertex that has its values. */
@@ -40,6 +43,59 @@ public record Unique(
     DROPPING,
     /** As BUILDING, for a transaction that has yet to commit. Users do not see it (U8). */
     TENTATIVE
+  }
+
+  /** One that makes vertices unique. */
+  public Unique(
+      int id,
+      String name,
+      int label,
+      List<Integer> properties,
+      int entryLabel,
+      State state,
+      int percent,
+      long worker) {
+    this(
+        id,
+        name,
+        ConstraintType.UNIQUE_VERTICES,
+        label,
+        properties,
+        entryLabel,
+        state,
+        percent,
+        worker);
+  }
+
+  /** The name of its label or type. */
+  public String subject(Catalog catalog) {
+    return (type.onEdges() ? catalog.types() : catalog.labels()).name(label);
+  }
+
+  /** Whether its entries name vertices. */
+  public boolean findsVertices() {
+    return type.hasEntries() && !type.onEdges();
+  }
+
+  /** Whether it leaves no room for such another. */
+  public boolean isLike(ConstraintType otherType, int otherLabel, List<Integer> otherProperties) {
+    return type.overlaps(otherType) && label == otherLabel && properties.equals(otherProperties);
+  }
+
+  /** How values for its properties break it by themselves, or null. */
+  public @Nullable String breachBy(List<?> values, Catalog catalog) {
+    for (int i = 0; i < values.size(); i++) {
+      String objection = type.objectionTo(values.get(i));
+      if (objection != null) {
+        return "the property `%s` of a `%s` %s %s"
+            .formatted(
+                catalog.properties().name(properties.get(i)),
+                subject(catalog),
+                type.element(),
+                objection);
+      }
+    }
+    return null;
   }
 
   public boolean isReady() {
@@ -61,22 +117,23 @@ public record Unique(
   }
 
   public Unique entering(State next) {
-    return new Unique(id, name, label, properties, entryLabel, next, 0, NO_WORKER);
+    return new Unique(id, name, type, label, properties, entryLabel, next, 0, NO_WORKER);
   }
 
   public Unique withPercent(int passed) {
-    return new Unique(id, name, label, properties, entryLabel, state, passed, worker);
+    return new Unique(id, name, type, label, properties, entryLabel, state, passed, worker);
   }
 
   public Unique withWorker(long session) {
-    return new Unique(id, name, label, properties, entryLabel, state, percent, session);
+    return new Unique(id, name, type, label, properties, entryLabel, state, percent, session);
   }
 
   static Unique read(ByteReader in) {
-    in.readFormat("a unique constraint", FORMAT);
+    int format = in.readFormat("a constraint", FORMAT);
     return new Unique(
         in.readVarInt(),
         in.readString(),
+        format < 4 ? ConstraintType.UNIQUE_VERTICES : ConstraintType.read(in),
         in.readVarInt(),
         List.copyOf(in.readList(ByteReader::readVarInt)),
         in.readVarInt(),
@@ -89,6 +146,7 @@ public record Unique(
     out.writeByte(FORMAT);
     out.writeVarInt(id);
     out.writeString(name);
+    type.write(out);
     out.writeVarInt(label);
     out.writeList(properties, (property, to) -> to.writeVarInt(property));
     out.writeVarInt(entryLabel);

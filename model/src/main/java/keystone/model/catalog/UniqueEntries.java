@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Its key is the first 128 bits of the SHA-256 of its values, in unpadded base 64. Each value is
  * encoded by {@link ValueCodec}, except that a float which equals an integer is encoded as that,
  * and a list as the byte 255, its size as a varint, and its elements. Its row has the owner's label
- * as property 0, and the owner's key as property 1.
+ * as property 0, and the owner's key as property 1. If the owner is an edge, those are of its
+ * start, and its id is property 2.
  */
 public final class UniqueEntries {
   public static final int OWNER_LABEL = 0;
   public static final int OWNER_KEY = 1;
+  public static final int OWNER_EDGE = 2;
 
   private static final int KEY_BYTES = 16;
   private static final int LIST = 255;
@@ -108,6 +110,11 @@ public final class UniqueEntries {
   public static PropertyMap rowFor(VertexId owner) {
     return new PropertyMap(
         new int[] {OWNER_LABEL, OWNER_KEY}, new Object[] {(long) owner.label(), owner.keyValue()});
+  }
+
+  /** For an edge. */
+  public static PropertyMap rowFor(VertexId start, long edgeId) {
+    return rowFor(start).with(OWNER_EDGE, edgeId);
   }
 
   /** The owner that an entry's two properties name. */

@@ -2,7 +2,6 @@ package keystone.proxy.access;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
@@ -35,16 +34,22 @@ public record SchemaRights(Clearance clearance, Graph graph) {
       case SchemaCommand.CreateConstraint constraint ->
           requireOwn(
               Action.CREATE_CONSTRAINT,
-              false,
+              constraint.type().onEdges(),
               List.of(constraint.label()),
               constraint.properties());
       case SchemaCommand.DropConstraint drop -> {
         clearance.require(Action.DROP_CONSTRAINT, "change the schema");
-        Stream.concat(
-                Stream.ofNullable(catalog.unique(drop.name())).map(Unique::label),
-                catalog.keys().stream()
-                    .filter(key -> key.name().equals(drop.name()))
-                    .map(Catalog.Key::label))
+        Unique unique = catalog.unique(drop.name());
+        if (unique != null) {
+          requireOwn(
+              Action.DROP_CONSTRAINT,
+              unique.type().onEdges(),
+              List.of(unique.subject(catalog)),
+              List.of());
+        }
+        catalog.keys().stream()
+            .filter(key -> key.name().equals(drop.name()))
+            .map(Catalog.Key::label)
             .forEach(label ->
                 requireOwn(
                     Action.DROP_CONSTRAINT,

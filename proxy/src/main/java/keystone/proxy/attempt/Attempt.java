@@ -290,6 +290,11 @@ public final class Attempt implements Graph {
   }
 
   @Override
+  public boolean mayRunMoreStatements() {
+    return mode instanceof AttemptMode.ReadWrite;
+  }
+
+  @Override
   public WriteSet writes() {
     return writes;
   }

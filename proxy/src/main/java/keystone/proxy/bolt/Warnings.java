@@ -9,25 +9,31 @@ import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client is told of names that do not exist, with Neo4j's codes, and of late edges; or that
- * it is not told.
+ * How a client is told of names that do not exist, with Neo4j's codes, of late edges and of new
+ * keys; or that it is not told.
  *
  * @param asStatuses from Bolt 5.6 they are GQL statuses, and before that notifications
  */
-public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disabledCategories) {
-  private static final String SEVERITY = "WARNING";
+public record Warnings(boolean asStatuses, Object leastSeverity, List<?> disabledCategories) {
+  private static final String WARNING = "WARNING";
+  private static final String INFORMATION = "INFORMATION";
+  private static final String SCHEMA = "SCHEMA";
   private static final String UNRECOGNIZED = "UNRECOGNIZED";
   private static final String GENERIC = "GENERIC";
 
-  private record Warning(String status, String code, String category, String title, String text) {}
+  private record Warning(String status, String code, String category, String title, String text) {
+    boolean informs() {
+      return category.equals(SCHEMA);
+    }
+  }
 
   static Warnings of(BoltVersion version) {
-    return new Warnings(version.hasStatuses(), true, List.of());
+    return new Warnings(version.hasStatuses(), INFORMATION, List.of());
   }
 
   /** A summary's warnings in the form that came before GQL's statuses. */
   public static List<Map<String, Object>> notifications(Summary summary) {
-    Warnings all = new Warnings(false, true, List.of());
+    Warnings all = new Warnings(false, INFORMATION, List.of());
     return all.wanted(summary).stream().map(all::describe).toList();
   }
 
@@ -43,14 +49,14 @@ public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disab
         ? this
         : new Warnings(
             asStatuses,
-            severity == null ? severityWanted : !severity.equals("OFF"),
+            severity == null ? leastSeverity : severity,
             disabled instanceof List<?> categories ? categories : disabledCategories);
   }
 
   /** Whether {@link #write} should be called for this summary. */
   boolean reports(Summary summary) {
-    return severityWanted
-        && (!summary.warnings().isEmpty() || summary.lateEdges() > 0)
+    return !leastSeverity.equals("OFF")
+        && (!summary.warnings().isEmpty() || summary.notice() != null || summary.lateEdges() > 0)
         && !wanted(summary).isEmpty();
   }
 
@@ -62,9 +68,19 @@ public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disab
   }
 
   private List<Warning> wanted(Summary summary) {
-    return Stream.concat(
+    return Stream.of(
             summary.warnings().stream().map(Warnings::unknown),
-            summary.lateEdges() == 0 ? Stream.empty() : Stream.of(late(summary.lateEdges())))
+            Stream.of(summary.lateEdges()).filter(edges -> edges > 0).map(Warnings::late),
+            Stream.ofNullable(summary.notice())
+                .map(text ->
+                    new Warning(
+                        "03000",
+                        "UniqueConstraintIsKey",
+                        SCHEMA,
+                        "The constraint is its label's key",
+                        text)))
+        .flatMap(some -> some)
+        .filter(warning -> !warning.informs() || leastSeverity.equals(INFORMATION))
         .filter(warning -> !disabledCategories.contains(warning.category))
         .toList();
   }
@@ -95,13 +111,15 @@ public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disab
   }
 
   private Map<String, Object> describe(Warning warning) {
-    String fullCode = "Neo.ClientNotification.Statement." + warning.code;
+    String fullCode =
+        "Neo.ClientNotification." + (warning.informs() ? "Schema." : "Statement.") + warning.code;
+    String severity = warning.informs() ? INFORMATION : WARNING;
     return asStatuses
         ? Map.of(
             "gql_status",
             warning.status,
             "status_description",
-            "warn: " + warning.text,
+            (warning.informs() ? "info: " : "warn: ") + warning.text,
             "neo4j_code",
             fullCode,
             "title",
@@ -109,7 +127,7 @@ public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disab
             "description",
             warning.text,
             "diagnostic_record",
-            Map.of("_severity", SEVERITY, "_classification", warning.category))
+            Map.of("_severity", severity, "_classification", warning.category))
         : Map.of(
             "code",
             fullCode,
@@ -118,7 +136,7 @@ public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disab
             "description",
             warning.text,
             "severity",
-            SEVERITY,
+            severity,
             "category",
             warning.category);
   }

@@ -2,6 +2,7 @@ package keystone.proxy.records;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import keystone.model.Direction;
 import keystone.model.ErrorCode;
@@ -99,7 +100,7 @@ public final class StagedDelete {
 
   private boolean isJoinedTo(VertexId other, Graph graph) {
     ReadInput pair = new ReadInput(VertexColumn.of(vertex), null, VertexColumn.of(other));
-    try (Read read = graph.open(edgesIn(IdRange.ALL, 1), pair)) {
+    try (Read read = graph.open(edgesIn(IdRange.ALL, 1, false), pair)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         if (rows.size() > 0) {
           return true;
@@ -117,13 +118,17 @@ public final class StagedDelete {
     // A self-loop comes once in each direction.
     LongSet deleted = new LongOpenHashSet();
     int halves = 0;
-    try (Read read = graph.open(edgesIn(ids, most), ReadInput.of(VertexColumn.of(vertex)))) {
+    List<EntryTable.Claim> claims = new ArrayList<>();
+    boolean withRows = UniqueCover.anyEdgesHaveEntries(graph.catalog());
+    try (Read read =
+        graph.open(edgesIn(ids, most, withRows), ReadInput.of(VertexColumn.of(vertex)))) {
       Rows rows;
       while (halves < most && (rows = read.next()) != null) {
         halves += rows.size();
-        deleteEdges(rows, deleted, graph);
+        deleteEdges(rows, deleted, claims, graph);
       }
     }
+    new EntryTable(graph).release(claims);
     boolean last = halves < most && ids.equals(IdRange.ALL);
     if (last) {
       releaseEntries(graph);
@@ -137,11 +142,11 @@ public final class StagedDelete {
     List<UniqueCover> covers = UniqueCover.ofCarrier(vertex.label(), graph.catalog());
     PropertyMap row = covers.isEmpty() ? null : Records.fetch(graph, vertex);
     if (row != null) {
-      new EntryTable(graph).release(EntryTable.claimsOf(vertex, row, covers));
+      new EntryTable(graph).release(EntryTable.claimsOf(EntryTable.Owner.of(vertex), row, covers));
     }
   }
 
-  private static ReadSpec edgesIn(IdRange ids, int most) {
+  private static ReadSpec edgesIn(IdRange ids, int most, boolean withRows) {
     return new ReadSpec.Expand(
         true,
         true,
@@ -151,16 +156,27 @@ public final class StagedDelete {
         null,
         null,
         new Limit(most, Limit.ANY_ORDER, false),
-        new Projection(true, true, new int[0], false, false));
+        new Projection(true, true, new int[0], withRows, false));
   }
 
-  private void deleteEdges(Rows rows, LongSet deleted, Graph graph) {
+  private void deleteEdges(Rows rows, LongSet deleted, List<EntryTable.Claim> claims, Graph graph) {
     for (int group = 0; group < rows.groupCount(); group++) {
+      List<UniqueCover> covers =
+          rows.wholeRows().isEmpty()
+              ? List.of()
+              : UniqueCover.ofType(rows.type(group), graph.catalog());
       boolean outgoing = rows.direction(group) == Direction.OUT;
       for (int row = rows.start(group); row < rows.end(group); row++) {
         long id = rows.edgeIds().getLong(row);
         VertexId far = rows.vertices().get(row);
         if (deleted.add(id)) {
+          if (!covers.isEmpty()) {
+            claims.addAll(
+                EntryTable.claimsOf(
+                    new EntryTable.Owner(outgoing ? vertex : far, id),
+                    rows.wholeRows().get(row),
+                    covers));
+          }
           graph
               .writes()
               .deleteEdge(outgoing ? vertex : far, rows.type(group), outgoing ? far : vertex, id);

@@ -1,12 +1,14 @@
 package keystone.proxy.schema;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
@@ -29,37 +31,38 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
     };
   }
 
-  /** An empty label's first constraint on one property is its key. Any other has entries. */
+  /** An empty label's first unique constraint on one property is its key. Any other is built. */
   private boolean create(SchemaCommand.CreateConstraint create) {
+    boolean onEdges = create.type().onEdges();
+    List<String> subject = List.of(create.label());
     Catalog catalog =
         draft.learnNames(
-            administration.createTokens(List.of(create.label()), List.of(), create.properties()));
-    int label = catalog.labels().token(create.label());
+            administration.createTokens(
+                onEdges ? List.of() : subject, onEdges ? subject : List.of(), create.properties()));
+    int label = (onEdges ? catalog.types() : catalog.labels()).token(create.label());
     List<Integer> properties =
         create.properties().stream().map(catalog.properties()::token).toList();
-    String name =
-        Objects.requireNonNullElse(
-            create.name(), create.label() + "_" + String.join("_", create.properties()));
-    if (existsAlready(create, name, properties, catalog)) {
+    String name = Objects.requireNonNullElse(create.name(), generatedName(create));
+    if (existsAlready(create, name, label, properties, catalog)) {
       catalog.declaredUniques().stream()
-          .filter(
-              unique -> unique.name().equals(create.name()) || isLike(unique, label, properties))
+          .filter(unique ->
+              unique.name().equals(create.name())
+                  || unique.isLike(create.type(), label, properties))
           .filter(unique -> !unique.isReady())
           .forEach(unique -> draft.awaitBuild(unique.id()));
       return false;
     }
-    if (properties.size() == 1
+    if (create.mayBeKey()
         && catalog.key(label) == null
         && new KeyChanges(administration).isUnused(label, catalog)) {
-      Catalog.Key key = new Catalog.Key(name, label, properties.getFirst(), create.required());
+      Catalog.Key key =
+          new Catalog.Key(name, label, properties.getFirst(), create.type().requiresValues());
       changeKey(label, new SessionCommand.DeclareKey(NO_FENCE_YET, key), create);
-    } else if (create.required()) {
-      throw KeystoneException.unsupported(
-          "IS KEY on several properties, beside a label's key, or on a label that has vertices (IS UNIQUE works),");
     } else {
       draft.add(
           new CatalogEdit(
-              new SessionCommand.DeclareUnique(name, label, properties), "ran " + create));
+              new SessionCommand.DeclareUnique(name, create.type(), label, properties, false),
+              "ran " + create));
     }
     return true;
   }
@@ -92,13 +95,14 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
   private static boolean existsAlready(
       SchemaCommand.CreateConstraint create,
       String name,
+      int label,
       List<Integer> properties,
       Catalog catalog) {
-    int label = catalog.labels().token(create.label());
     boolean same =
-        properties.equals(List.of(catalog.keyProperty(label)))
+        (create.type().overlaps(ConstraintType.UNIQUE_VERTICES)
+                && properties.equals(List.of(catalog.keyProperty(label))))
             || catalog.declaredUniques().stream()
-                .anyMatch(unique -> isLike(unique, label, properties));
+                .anyMatch(unique -> unique.isLike(create.type(), label, properties));
     // Two generated names may be alike, as for a_b and (a, b), and that must not pass for existing.
     boolean namesake =
         create.name() != null && (named(catalog, name) != null || catalog.unique(name) != null);
@@ -111,8 +115,14 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
     return same || namesake;
   }
 
-  private static boolean isLike(Unique unique, int label, List<Integer> properties) {
-    return unique.label() == label && unique.properties().equals(properties);
+  private static String generatedName(SchemaCommand.CreateConstraint create) {
+    ConstraintType type = create.type();
+    return create.label()
+        + "_"
+        + String.join("_", create.properties())
+        + (type.hasEntries() && !type.onEdges()
+            ? ""
+            : "_" + type.toString().toLowerCase(Locale.ROOT));
   }
 
   private static Catalog.@Nullable Key named(Catalog catalog, String name) {

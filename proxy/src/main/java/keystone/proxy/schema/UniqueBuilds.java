@@ -8,6 +8,7 @@ import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
@@ -133,7 +134,11 @@ public final class UniqueBuilds {
           administration.report(
               new FailedJobs.Failure(
                   unique.job(),
-                  "it found duplicates, so the constraint is dropped",
+                  "it found %s, so the constraint is dropped"
+                      .formatted(
+                          unique.type().kind() == ConstraintType.Kind.UNIQUE
+                              ? "duplicates"
+                              : "data that breaks it"),
                   DUPLICATES_REPORTED,
                   latest -> !isDeclaredAgain(unique, latest)));
         } else {

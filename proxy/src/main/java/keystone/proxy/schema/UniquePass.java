@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -15,13 +16,11 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.value.ElementIds;
 import keystone.proxy.records.BatchSize;
 import keystone.proxy.system.Administration;
 import keystone.query.graph.ClaimRows;
@@ -32,9 +31,10 @@ import keystone.runtime.Loop;
 import keystone.wire.directory.SessionCommand;
 
 /**
- * One pass over all partitions, which adds the entries that a new unique constraint lacks (U5), or
- * deletes those of a dropped one (U6). A scan of a slice of the partitions finds the vertices, and
- * ordinary transactions then read them again and write. So a pass can be repeated from any slice.
+ * One pass over all partitions, which checks the elements of a new constraint and adds the entries
+ * that it lacks (U5), or deletes those of a dropped one (U6). A scan of a slice of the partitions
+ * finds the vertices, and ordinary transactions then read them again and write. So a pass can be
+ * repeated from any slice.
  */
 final class UniquePass {
   private static final int MOST_VERTICES = 8_192;
@@ -120,27 +120,51 @@ final class UniquePass {
       return to;
     }
     if (state == Unique.State.DROPPING) {
-      visit(slice, unique.entryLabel(), List.of(), UniquePass::delete);
+      ReadSpec entries = new ReadSpec.Scan(unique.entryLabel(), List.of(), Limit.NONE, IDS);
+      visit(
+          slice,
+          entries,
+          rows -> IntStream.range(0, rows.size()).mapToObj(rows.vertices()::get).toList(),
+          UniquePass::delete);
     } else {
       for (UniqueCover cover : UniqueCover.ofConstraint(unique, pinned.catalog())) {
-        visit(slice, cover.carrier(), new ClaimRows(cover).filters(), this::fill);
+        ClaimRows reader = new ClaimRows(cover);
+        visit(
+            slice,
+            reader.scan(),
+            rows -> claimants(reader, rows, unique, pinned.catalog()),
+            this::fill);
       }
     }
     return to;
   }
 
-  private void visit(
+  /** Throws if one of a chunk's elements breaks the constraint by itself. */
+  private static List<EntryTable.Owner> claimants(
+      ClaimRows reader, Rows rows, Unique unique, Catalog catalog) {
+    List<EntryTable.Owner> owners = new ArrayList<>(rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      owners.add(reader.ownerAt(rows, row));
+      String breach = reader.breachAt(rows, row, catalog);
+      if (breach != null) {
+        throw new KeystoneException(
+            ErrorCode.CONSTRAINT_CREATION_FAILED,
+            "The constraint `%s` cannot be created, since %s. Its id is %s"
+                .formatted(unique.name(), breach, owners.getLast()));
+      }
+    }
+    return unique.type().hasEntries() ? owners : List.of();
+  }
+
+  private <T> void visit(
       Administration.Reader slice,
-      int label,
-      List<Filter> filters,
-      BiConsumer<Graph, VertexColumn> work) {
-    List<VertexId> waiting = new ArrayList<>();
-    try (Read read =
-        slice.open(new ReadSpec.Scan(label, filters, Limit.NONE, IDS), ReadInput.NONE)) {
+      ReadSpec scan,
+      Function<Rows, List<T>> found,
+      BiConsumer<Graph, List<T>> work) {
+    List<T> waiting = new ArrayList<>();
+    try (Read read = slice.open(scan, ReadInput.NONE)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        for (int row = 0; row < rows.size(); row++) {
-          waiting.add(rows.vertices().get(row));
-        }
+        waiting.addAll(found.apply(rows));
         while (waiting.size() >= MOST_VERTICES) {
           commitSome(waiting, work);
         }
@@ -151,7 +175,7 @@ final class UniquePass {
     }
   }
 
-  private void commitSome(List<VertexId> waiting, BiConsumer<Graph, VertexColumn> work) {
+  private <T> void commitSome(List<T> waiting, BiConsumer<Graph, List<T>> work) {
     checkpoint.run();
     int done =
         batchSize.transact(
@@ -159,33 +183,29 @@ final class UniquePass {
             CatalogLock.NO_TICKET,
             (graph, most) -> {
               current(graph.catalog());
-              List<VertexId> batch = waiting.subList(0, Math.min(waiting.size(), most));
-              work.accept(graph, VertexColumn.of(batch.toArray(VertexId[]::new)));
+              List<T> batch = waiting.subList(0, Math.min(waiting.size(), most));
+              work.accept(graph, batch);
               return batch.size();
             });
     waiting.subList(0, done).clear();
   }
 
-  private void fill(Graph graph, VertexColumn vertices) {
+  private void fill(Graph graph, List<EntryTable.Owner> owners) {
+    Unique unique = current(graph.catalog());
     UniqueCover cover =
-        requireNonNull(
-            UniqueCover.of(current(graph.catalog()), vertices.label(0), graph.catalog()));
-    ClaimRows reader = new ClaimRows(cover);
-    List<EntryTable.Claim> claims = new ArrayList<>();
-    try (Read read =
-        graph.open(new ReadSpec.Fetch(List.of(), reader.projection()), ReadInput.of(vertices))) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        claims.addAll(reader.claims(rows));
-        graph.checkpoint();
-      }
-    }
+        unique.type().onEdges()
+            ? UniqueCover.ofConstraint(unique, graph.catalog()).getFirst()
+            : requireNonNull(
+                UniqueCover.of(unique, owners.getFirst().vertex().label(), graph.catalog()));
+    List<EntryTable.Claim> claims = new ClaimRows(cover).currentClaims(graph, owners);
     EntryTable.Duplicate duplicate = new EntryTable(graph).fill(claims);
     if (duplicate != null) {
       throw refusal(duplicate, graph.catalog());
     }
   }
 
-  private static void delete(Graph graph, VertexColumn entries) {
+  private static void delete(Graph graph, List<VertexId> found) {
+    VertexColumn entries = VertexColumn.of(found.toArray(VertexId[]::new));
     try (Read read = graph.open(new ReadSpec.Fetch(List.of(), IDS), ReadInput.of(entries))) {
       List<VertexId> left = new ArrayList<>();
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
@@ -207,11 +227,14 @@ final class UniquePass {
     EntryTable.Claim claim = duplicate.claim();
     return new KeystoneException(
         ErrorCode.CONSTRAINT_CREATION_FAILED,
-        "The constraint `%s` cannot be created. The nodes with the element ids '%s' and '%s' both have the %s"
+        "The constraint `%s` cannot be created. The %s %s and %s both have the %s"
             .formatted(
                 claim.unique().name(),
-                ElementIds.of(duplicate.other()),
-                ElementIds.of(claim.owner()),
+                claim.unique().type().onEdges()
+                    ? "relationships with the ids"
+                    : "nodes with the element ids",
+                duplicate.other(),
+                claim.owner(),
                 EntryTable.describe(claim.unique(), claim.values(), catalog)));
   }
 }

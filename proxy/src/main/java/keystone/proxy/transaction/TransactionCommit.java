@@ -38,6 +38,7 @@ final class TransactionCommit {
 
   /** Makes one try, and returns the transaction's version. */
   long publish() {
+    attempts.current().writes().requireNoBreach();
     // It may wait, and an early prepare lapse meanwhile.
     client.reviewRights();
     PendingWrites pending = attempts.locks().pending();
@@ -101,6 +102,7 @@ final class TransactionCommit {
           "The delete has begun, and the cluster will complete it in the background",
           e);
     }
-    return new Summary(counters, summary.plan(), summary.profile(), summary.warnings());
+    return new Summary(
+        counters, summary.plan(), summary.profile(), summary.warnings(), summary.notice());
   }
 }

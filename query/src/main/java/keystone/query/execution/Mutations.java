@@ -108,6 +108,7 @@ public final class Mutations {
     writes.putVertex(vertex, stamped(vertex, row));
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
+      unique.moved(edge);
       writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), entities.row(edge));
       expired.note(edge, entities.row(edge));
     }
@@ -132,6 +133,7 @@ public final class Mutations {
       throw Entities.deleted("node");
     }
     guard.creating(edge);
+    unique.creating(edge);
     writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), edge.properties());
     expired.note(edge, edge.properties());
     noteIfKeyless(edge.start(), edge);
@@ -178,6 +180,7 @@ public final class Mutations {
     if (changes.size() == 0) {
       writes.noteLock();
     }
+    unique.patching(edge, changes);
     PropertyMap after = before.patched(changes);
     writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after.unredacted());
     entities.changed(edge, after);
@@ -210,6 +213,7 @@ public final class Mutations {
 
   /** Deletes an edge, unless this statement already has. */
   public void delete(EdgeValue edge) {
+    unique.changing(edge);
     if (entities.markDeleted(edge)) {
       guard.deleting(edge);
       writes.deleteEdge(edge.start(), edge.type(), edge.end(), edge.id());

@@ -20,24 +20,29 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.Column;
+import keystone.model.value.EdgeValue;
 import keystone.query.batch.Batch;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.EntryTable.Claim;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the entries of unique constraints in step with one statement's writes (U1). It notes what
- * each vertex claimed before the statement first changed that, and settles the differences at the
- * statement's end, so vertices may swap their values.
+ * Holds one statement's writes to the constraints, and keeps their entries in step (U1). It notes
+ * what each <em>element</em>, a {@link VertexId} or an {@link EdgeValue}, claimed before the
+ * statement first changed that, and settles the differences at the statement's end, so elements may
+ * swap their values.
  */
 public final class UniqueValues {
   private final Execution execution;
-  private final Map<VertexId, List<Claim>> claimedBefore = new LinkedHashMap<>();
+  private final Map<Object, List<Claim>> claimedBefore = new LinkedHashMap<>();
 
   // For lookups: who may have come to claim each entry, except the vertices changed since.
-  private final Map<VertexId, Set<VertexId>> claimants = new HashMap<>();
-  private final Set<VertexId> unlisted = new LinkedHashSet<>();
+  private final Map<VertexId, Set<Object>> claimants = new HashMap<>();
+  private final Set<Object> unlisted = new LinkedHashSet<>();
 
   private final Map<Integer, List<UniqueCover>> coversByCarrier = new HashMap<>();
+  private final Map<Integer, List<UniqueCover>> coversByType = new HashMap<>();
+  private final Map<Object, Object> movedEdges = new HashMap<>();
   private long coversAsOf;
 
   UniqueValues(Execution execution) {
@@ -67,28 +72,28 @@ public final class UniqueValues {
     execution.entities().load(affected);
   }
 
-  /** Call it for a vertex that was absent until now. */
-  void creating(VertexId vertex) {
-    if (!coversOf(vertex).isEmpty()) {
-      claimedBefore.putIfAbsent(vertex, List.of());
-      unlisted.add(vertex);
+  /** Call it for an element that was absent until now. */
+  void creating(Object element) {
+    if (!coversOf(element).isEmpty()) {
+      claimedBefore.putIfAbsent(element, List.of());
+      unlisted.add(element);
     }
   }
 
   /** Call it before the write. Reading the row also keeps the transaction from being blind. */
-  void patching(VertexId vertex, PropertyMap patch) {
-    if (affects(vertex, patch)) {
-      changing(vertex);
+  void patching(Object element, PropertyMap patch) {
+    if (affects(element, patch)) {
+      changing(element);
     }
   }
 
   /** Call it before the write. */
-  void changing(VertexId vertex) {
-    if (!coversOf(vertex).isEmpty()) {
-      if (!claimedBefore.containsKey(vertex)) {
-        claimedBefore.put(vertex, claimsOf(vertex));
+  void changing(Object element) {
+    if (!coversOf(element).isEmpty()) {
+      if (!claimedBefore.containsKey(element)) {
+        claimedBefore.put(element, claimsOf(element));
       }
-      unlisted.add(vertex);
+      unlisted.add(element);
     }
   }
 
@@ -98,18 +103,21 @@ public final class UniqueValues {
     unlisted.remove(standIn);
   }
 
-  /** At least the vertices that the statement has so far given an entry's values (U3). */
+  /**
+   * At least the vertices that the statement has so far given an entry's values (U3), or the starts
+   * of such edges.
+   */
   public List<VertexId> claimantsOf(VertexId entry) {
     if (!unlisted.isEmpty()) {
       // A subquery beside this one may come here while the rows are being read.
-      List<VertexId> changed = List.copyOf(unlisted);
+      List<Object> changed = List.copyOf(unlisted);
       inBatches(
           changed,
           some -> {
-            execution.entities().load(some);
-            for (VertexId vertex : some) {
-              for (Claim claim : claimsOf(vertex)) {
-                claimants.computeIfAbsent(claim.entry(), _ -> new LinkedHashSet<>(2)).add(vertex);
+            load(some);
+            for (Object element : some) {
+              for (Claim claim : claimsOf(element)) {
+                claimants.computeIfAbsent(claim.entry(), _ -> new LinkedHashSet<>(2)).add(element);
               }
             }
           });
@@ -117,6 +125,7 @@ public final class UniqueValues {
     }
     return claimants.getOrDefault(entry, Set.of()).stream()
         .filter(claimedBefore::containsKey)
+        .map(element -> ownerOf(element).vertex())
         .toList();
   }
 
@@ -130,16 +139,20 @@ public final class UniqueValues {
     inBatches(
         List.copyOf(claimedBefore.keySet()),
         some -> {
-          execution.entities().load(some);
-          for (VertexId vertex : some) {
-            List<Claim> before = requireNonNull(claimedBefore.get(vertex));
-            List<Claim> after = claimsOf(vertex);
+          load(some);
+          for (Object element : some) {
+            execution.graph().writes().noteBreach(element, breachBy(element));
+            List<Claim> before = requireNonNull(claimedBefore.get(element));
+            List<Claim> after = claimsOf(element);
             before.stream().filter(claim -> !isAmong(claim, after)).forEach(released::add);
             after.stream()
                 .filter(claim -> !claim.unique().isDropped() && !isAmong(claim, before))
                 .forEach(taken::add);
           }
         });
+    if (!execution.graph().mayRunMoreStatements()) {
+      execution.graph().writes().requireNoBreach();
+    }
     EntryTable entries = new EntryTable(execution::openUnfiltered, execution.graph().writes());
     inBatches(released, entries::release);
     inBatches(
@@ -152,8 +165,18 @@ public final class UniqueValues {
         });
   }
 
-  private boolean affects(VertexId vertex, PropertyMap patch) {
-    for (UniqueCover cover : coversOf(vertex)) {
+  private void load(List<Object> elements) {
+    execution
+        .entities()
+        .load(
+            elements.stream()
+                .filter(VertexId.class::isInstance)
+                .map(VertexId.class::cast)
+                .toList());
+  }
+
+  private boolean affects(Object element, PropertyMap patch) {
+    for (UniqueCover cover : coversOf(element)) {
       for (int i = 0; i < patch.size(); i++) {
         if (cover.dependsOn(patch.keyAt(i))) {
           return true;
@@ -163,14 +186,48 @@ public final class UniqueValues {
     return false;
   }
 
-  private List<Claim> claimsOf(VertexId vertex) {
-    Entities entities = execution.entities();
-    return entities.isDeleted(vertex)
-        ? List.of()
-        : EntryTable.claimsOf(vertex, entities.row(vertex).unredacted(), coversOf(vertex));
+  private List<Claim> claimsOf(Object element) {
+    PropertyMap row = rowOf(element);
+    return row == null ? List.of() : EntryTable.claimsOf(ownerOf(element), row, coversOf(element));
   }
 
-  private List<UniqueCover> coversOf(VertexId vertex) {
+  /** How the element breaks a constraint by itself, or null. */
+  private @Nullable String breachBy(Object element) {
+    PropertyMap row = rowOf(element);
+    for (UniqueCover cover : coversOf(element)) {
+      String breach =
+          row == null || cover.unique().isDropped()
+              ? null
+              : cover.breachBy(ownerOf(element).vertex(), row::get, execution.catalog());
+      if (breach != null) {
+        return "The constraint `%s` is violated: %s".formatted(cover.unique().name(), breach);
+      }
+    }
+    return null;
+  }
+
+  /** With what is hidden from the user. Null if the element is deleted. */
+  private @Nullable PropertyMap rowOf(Object element) {
+    Entities entities = execution.entities();
+    if (element instanceof EdgeValue edge) {
+      return entities.isDeleted(edge) ? null : entities.row(edge).unredacted();
+    }
+    VertexId vertex = (VertexId) element;
+    return entities.isDeleted(vertex) ? null : entities.row(vertex).unredacted();
+  }
+
+  /** Call it for a new edge whose start has been given its key. */
+  void moved(EdgeValue edge) {
+    if (claimedBefore.containsKey(edge)) {
+      movedEdges.put(edge, edge);
+    }
+  }
+
+  private EntryTable.Owner ownerOf(Object element) {
+    return EntryTable.Owner.of(movedEdges.getOrDefault(element, element));
+  }
+
+  private List<UniqueCover> coversOf(Object element) {
     Catalog catalog = execution.catalog();
     if (catalog.uniques().isEmpty()) {
       return List.of();
@@ -178,9 +235,12 @@ public final class UniqueValues {
     if (coversAsOf != catalog.version()) {
       coversAsOf = catalog.version();
       coversByCarrier.clear();
+      coversByType.clear();
     }
-    return coversByCarrier.computeIfAbsent(
-        vertex.label(), carrier -> UniqueCover.ofCarrier(carrier, catalog));
+    return element instanceof EdgeValue edge
+        ? coversByType.computeIfAbsent(edge.type(), type -> UniqueCover.ofType(type, catalog))
+        : coversByCarrier.computeIfAbsent(
+            ((VertexId) element).label(), carrier -> UniqueCover.ofCarrier(carrier, catalog));
   }
 
   private <T> void inBatches(List<T> all, Consumer<List<T>> work) {
@@ -198,8 +258,9 @@ public final class UniqueValues {
     return new KeystoneException(
         ErrorCode.CONSTRAINT_VIOLATED,
         GqlStatus.NOT_UNIQUE,
-        "A node already exists with %s, which the constraint `%s` forbids"
+        "A %s already exists with %s, which the constraint `%s` forbids"
             .formatted(
+                claim.unique().type().element(),
                 mayBeShown(claim)
                     ? EntryTable.describe(claim.unique(), claim.values(), execution.catalog())
                     : "the same values",
@@ -208,6 +269,9 @@ public final class UniqueValues {
 
   private boolean mayBeShown(Claim claim) {
     return claim.unique().properties().stream()
-        .allMatch(property -> execution.entities().property(claim.owner(), property) != null);
+        .allMatch(property ->
+            claim.unique().type().onEdges()
+                ? execution.graph().visibility().showsEdges(claim.unique().label(), property)
+                : execution.entities().property(claim.owner().vertex(), property) != null);
   }
 }

@@ -44,7 +44,7 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
       entries.add(own);
       all.addAll(own);
     }
-    Map<VertexId, VertexId> owners =
+    Map<VertexId, EntryTable.Owner> owners =
         new EntryTable(execution::open, execution.graph().writes()).ownersOf(List.copyOf(all));
     return Call.apply(
         (v, _) -> candidates(Operators.asList(v[0]), owners, execution),
@@ -86,13 +86,13 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
   }
 
   private List<VertexId> candidates(
-      List<?> entries, Map<VertexId, VertexId> owners, Execution execution) {
+      List<?> entries, Map<VertexId, EntryTable.Owner> owners, Execution execution) {
     Set<VertexId> found = new LinkedHashSet<>();
     for (Object each : entries) {
       VertexId entry = (VertexId) each;
-      VertexId owner = owners.get(entry);
+      EntryTable.Owner owner = owners.get(entry);
       if (owner != null) {
-        found.add(owner);
+        found.add(owner.vertex());
       }
       if (execution.hasMutations()) {
         found.addAll(execution.mutations().uniqueValues().claimantsOf(entry));

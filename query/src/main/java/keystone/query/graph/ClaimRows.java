@@ -1,56 +1,131 @@
 package keystone.query.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.UniqueCover;
+import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
+import keystone.model.read.Limit;
 import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import org.jspecify.annotations.Nullable;
 
-/** How to read what a unique constraint needs of its vertices. */
+/** How to read what a constraint needs of its vertices or edges. */
 public final class ClaimRows {
   private final UniqueCover cover;
+  private final ConstraintType type;
   private final int[] inputs;
 
   public ClaimRows(UniqueCover cover) {
     this.cover = cover;
+    this.type = cover.unique().type();
     this.inputs = cover.inputs();
   }
 
-  public Projection projection() {
-    return new Projection(true, false, inputs, false, false);
-  }
-
-  /** Filters that every vertex with a claim passes. */
-  public List<Filter> filters() {
+  /** A scan for all that may have a claim, or break the constraint by themselves. */
+  public ReadSpec scan() {
     boolean own = cover.carrier() == cover.unique().label();
-    return Arrays.stream(inputs)
-        .filter(property -> property != cover.key() && !(own && property == cover.mark()))
-        .mapToObj(property -> new Filter(property, Comparison.IS_NOT_NULL, null))
-        .toList();
+    List<Filter> filters = new ArrayList<>();
+    for (int property : inputs) {
+      if (property == cover.mark() ? !own : property != cover.key() && !type.requiresValues()) {
+        filters.add(new Filter(property, Comparison.IS_NOT_NULL, null));
+      } else if (property != cover.mark() && type.kind() == ConstraintType.Kind.EXISTENCE) {
+        filters.add(new Filter(property, Comparison.IS_NULL, null));
+      }
+    }
+    return type.onEdges()
+        ? new ReadSpec.EdgeScan(cover.carrier(), true, filters, Limit.NONE, projection())
+        : new ReadSpec.Scan(cover.carrier(), filters, Limit.NONE, projection());
   }
 
-  /** The claims of a chunk's vertices. */
+  /** The element in a row of the scan. */
+  public EntryTable.Owner ownerAt(Rows rows, int row) {
+    return type.onEdges()
+        ? new EntryTable.Owner(rows.starts().get(row), rows.edgeIds().getLong(row))
+        : EntryTable.Owner.of(rows.vertices().get(row));
+  }
+
+  /** How a row of the scan breaks the constraint by itself, or null. */
+  public @Nullable String breachAt(Rows rows, int row, Catalog catalog) {
+    return cover.breachBy(ownerAt(rows, row).vertex(), rowOf(rows, row), catalog);
+  }
+
+  /** The claims in a chunk of the scan. */
   public List<EntryTable.Claim> claims(Rows rows) {
     List<EntryTable.Claim> claims = new ArrayList<>(rows.size());
     for (int row = 0; row < rows.size(); row++) {
-      VertexId vertex = rows.vertices().get(row);
-      VertexId entry = cover.entryOf(vertex, rowOf(rows, row));
-      if (entry != null) {
-        claims.add(new EntryTable.Claim(cover.unique(), entry, vertex, values(rows, row)));
+      addClaim(ownerAt(rows, row), rowOf(rows, row), claims);
+    }
+    return claims;
+  }
+
+  /** The claims that some elements have in a transaction, in one round. */
+  public List<EntryTable.Claim> currentClaims(Graph graph, List<EntryTable.Owner> owners) {
+    VertexColumn vertices =
+        VertexColumn.of(
+            owners.stream().map(EntryTable.Owner::vertex).distinct().toArray(VertexId[]::new));
+    List<EntryTable.Claim> claims = new ArrayList<>(owners.size());
+    try (Read read =
+        graph.open(
+            type.onEdges() ? edgesAmong(owners) : new ReadSpec.Fetch(List.of(), projection()),
+            ReadInput.of(vertices))) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int group = 0; group < rows.groupCount(); group++) {
+          for (int row = rows.start(group); row < rows.end(group); row++) {
+            Long edge = type.onEdges() ? rows.edgeIds().getLong(row) : null;
+            addClaim(
+                new EntryTable.Owner(vertices.get(rows.input(group)), edge),
+                rowOf(rows, row),
+                claims);
+          }
+        }
+        graph.checkpoint();
       }
     }
     return claims;
   }
 
-  public List<@Nullable Object> values(Rows rows, int row) {
-    return cover.values(rows.vertices().get(row), rowOf(rows, row));
+  /** The bounds spare a storage node most of a long list. */
+  private ReadSpec edgesAmong(List<EntryTable.Owner> owners) {
+    List<Long> ids = owners.stream().map(owner -> requireNonNull(owner.edge())).sorted().toList();
+    List<Filter> filters =
+        List.of(
+            new Filter(Filter.EDGE_ID, Comparison.GREATER_OR_EQUAL, ids.getFirst()),
+            new Filter(Filter.EDGE_ID, Comparison.LESS_OR_EQUAL, ids.getLast()),
+            new Filter(Filter.EDGE_ID, Comparison.IN, ids));
+    return new ReadSpec.Expand(
+        true,
+        false,
+        new int[] {cover.carrier()},
+        ReadSpec.ANY_LABEL,
+        filters,
+        null,
+        null,
+        Limit.NONE,
+        projection());
+  }
+
+  private Projection projection() {
+    return new Projection(!type.onEdges(), type.onEdges(), inputs, false, false);
+  }
+
+  private void addClaim(
+      EntryTable.Owner owner, IntFunction<@Nullable Object> row, List<EntryTable.Claim> claims) {
+    VertexId entry = cover.entryOf(owner.vertex(), row);
+    if (entry != null) {
+      claims.add(
+          new EntryTable.Claim(cover.unique(), entry, owner, cover.values(owner.vertex(), row)));
+    }
   }
 
   private IntFunction<@Nullable Object> rowOf(Rows rows, int row) {

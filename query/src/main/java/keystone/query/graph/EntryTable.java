@@ -23,6 +23,8 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.ByteLists;
+import keystone.model.value.EdgeValue;
+import keystone.model.value.ElementIds;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of unique constraints, as one transaction reads and changes them. */
@@ -34,7 +36,9 @@ public final class EntryTable {
           new Projection(
               false,
               false,
-              new int[] {UniqueEntries.OWNER_LABEL, UniqueEntries.OWNER_KEY},
+              new int[] {
+                UniqueEntries.OWNER_LABEL, UniqueEntries.OWNER_KEY, UniqueEntries.OWNER_EDGE
+              },
               false,
               false));
 
@@ -43,9 +47,31 @@ public final class EntryTable {
     Read open(ReadSpec spec, ReadInput input, Guess guess);
   }
 
-  /** A vertex, and the entry that its values give it. */
-  public record Claim(
-      Unique unique, VertexId entry, VertexId owner, List<@Nullable Object> values) {
+  /**
+   * A vertex, or an edge that starts at it.
+   *
+   * @param edge the edge's id, or null
+   */
+  public record Owner(VertexId vertex, @Nullable Long edge) {
+    public static Owner of(Object element) {
+      return element instanceof EdgeValue edge
+          ? new Owner(edge.start(), edge.id())
+          : new Owner((VertexId) element, null);
+    }
+
+    PropertyMap row() {
+      return edge == null ? UniqueEntries.rowFor(vertex) : UniqueEntries.rowFor(vertex, edge);
+    }
+
+    /** For an error's message. */
+    @Override
+    public String toString() {
+      return edge == null ? "'" + ElementIds.of(vertex) + "'" : edge.toString();
+    }
+  }
+
+  /** An element, and the entry that its values give it. */
+  public record Claim(Unique unique, VertexId entry, Owner owner, List<@Nullable Object> values) {
     /** Its own entry, and those that it rules out because their values are equal. */
     List<VertexId> equalEntries() {
       return values.stream().anyMatch(ByteLists::isListOrBytes)
@@ -54,8 +80,8 @@ public final class EntryTable {
     }
   }
 
-  /** A claim, and the vertex that already has its values. */
-  public record Duplicate(Claim claim, VertexId other) {}
+  /** A claim, and the element that already has its values. */
+  public record Duplicate(Claim claim, Owner other) {}
 
   /** A claim that is about to be made, with the entries that must be free for that. */
   private record Wish(Claim claim, List<VertexId> equalEntries) {
@@ -85,28 +111,31 @@ public final class EntryTable {
     this(graph::open, graph.writes());
   }
 
-  /** The claims of a vertex with this row. */
-  public static List<Claim> claimsOf(VertexId vertex, PropertyMap row, List<UniqueCover> covers) {
+  /** The claims of an element with this row. */
+  public static List<Claim> claimsOf(Owner owner, PropertyMap row, List<UniqueCover> covers) {
+    VertexId vertex = owner.vertex;
     List<Claim> claims = new ArrayList<>(covers.size());
     for (UniqueCover cover : covers) {
       VertexId entry = cover.entryOf(vertex, row::get);
       if (entry != null) {
-        claims.add(new Claim(cover.unique(), entry, vertex, cover.values(vertex, row::get)));
+        claims.add(new Claim(cover.unique(), entry, owner, cover.values(vertex, row::get)));
       }
     }
     return claims;
   }
 
   /** The owner of each of these entries that exists, in one round. */
-  public Map<VertexId, VertexId> ownersOf(List<VertexId> entries) {
-    Map<VertexId, VertexId> owners = new HashMap<>();
+  public Map<VertexId, Owner> ownersOf(List<VertexId> entries) {
+    Map<VertexId, Owner> owners = new HashMap<>();
     if (!entries.isEmpty()) {
       try (Read read = reader.open(OWNERS, inputOf(entries), Guess.NONE)) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {
           for (int row = 0; row < rows.groupCount(); row++) {
             owners.put(
                 entries.get(rows.input(row)),
-                UniqueEntries.ownerOf(rows.property(0).get(row), rows.property(1).get(row)));
+                new Owner(
+                    UniqueEntries.ownerOf(rows.property(0).get(row), rows.property(1).get(row)),
+                    (Long) rows.property(2).get(row)));
           }
         }
       }
@@ -120,7 +149,7 @@ public final class EntryTable {
    * about to add it conflicts (U2).
    */
   public void release(List<Claim> claims) {
-    Map<VertexId, VertexId> owners =
+    Map<VertexId, Owner> owners =
         ownersOf(
             claims.stream().filter(claim -> !claim.unique.isReady()).map(Claim::entry).toList());
     for (Claim claim : claims) {
@@ -128,8 +157,8 @@ public final class EntryTable {
         writes.deleteVertex(claim.entry);
         continue;
       }
-      VertexId owner = owners.getOrDefault(claim.entry, claim.owner);
-      writes.putVertex(claim.entry, UniqueEntries.rowFor(owner));
+      Owner owner = owners.getOrDefault(claim.entry, claim.owner);
+      writes.putVertex(claim.entry, owner.row());
       if (owner.equals(claim.owner)) {
         writes.deleteVertex(claim.entry);
         owners.remove(claim.entry);
@@ -162,7 +191,7 @@ public final class EntryTable {
   /** Adds the entries that are absent, unless it meets a duplicate, which it returns. */
   public @Nullable Duplicate fill(List<Claim> claims) {
     List<Wish> wishes = claims.stream().map(Wish::new).toList();
-    Map<VertexId, VertexId> owners = ownersOf(Wish.entriesOf(wishes));
+    Map<VertexId, Owner> owners = ownersOf(Wish.entriesOf(wishes));
     for (Wish wish : wishes) {
       Claim claim = wish.claim;
       VertexId obstacle =
@@ -180,7 +209,7 @@ public final class EntryTable {
   /** A rival who writes an equal value under another entry holds the same name, and conflicts. */
   private void put(Wish wish) {
     List<VertexId> equalEntries = wish.equalEntries;
-    writes.putVertex(wish.claim.entry, UniqueEntries.rowFor(wish.claim.owner));
+    writes.putVertex(wish.claim.entry, wish.claim.owner.row());
     if (equalEntries.size() > 1) {
       writes.holdName(VertexId.of(Catalog.FIRST_INTERNAL_LABEL, equalEntries.getFirst().key()));
     }
@@ -193,9 +222,10 @@ public final class EntryTable {
       String name = catalog.properties().name(unique.properties().get(i));
       text.add("`" + name + "` = " + shown(values.get(i)));
     }
-    return "label `%s` and %s %s"
+    return "%s `%s` and %s %s"
         .formatted(
-            catalog.labels().name(unique.label()),
+            unique.type().onEdges() ? "type" : "label",
+            unique.subject(catalog),
             values.size() == 1 ? "property" : "properties",
             text);
   }

@@ -73,6 +73,11 @@ public interface Graph {
   /** The transaction's buffered changes. The same object for all of its statements. */
   WriteSet writes();
 
+  /** Whether a later statement may yet give an element what a constraint requires. */
+  default boolean mayRunMoreStatements() {
+    return false;
+  }
+
   /** An id for a new edge, or a key for a new vertex, that was never given out before. */
   long newId();
 

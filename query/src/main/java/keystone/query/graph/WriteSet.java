@@ -2,18 +2,22 @@ package keystone.query.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import keystone.model.Direction;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's buffered changes, by vertex, with repeated writes of one element merged.
@@ -29,6 +33,7 @@ public final class WriteSet {
   private final ReadSet reads = new ReadSet();
   private long sizeBytes;
   private long lockCount;
+  private Map<Object, String> breaches = Collections.emptyMap();
   private boolean locks;
 
   public boolean isEmpty() {
@@ -124,6 +129,24 @@ public final class WriteSet {
           VertexChanges changes = byVertex.get(vertex);
           return changes != null && changes.holdExistence();
         });
+  }
+
+  /** Records how a vertex or an edge breaks a constraint, or with null that it no longer does. */
+  public void noteBreach(Object element, @Nullable String breach) {
+    if (breach == null) {
+      breaches.remove(element);
+      return;
+    }
+    breaches = breaches.isEmpty() ? new LinkedHashMap<>() : breaches;
+    breaches.put(element, breach);
+  }
+
+  /** Call it before the changes are committed. */
+  public void requireNoBreach() {
+    if (!breaches.isEmpty()) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_VIOLATED, breaches.values().iterator().next());
+    }
   }
 
   /** Records that a MERGE has found nothing, and creates its pattern. */

@@ -325,7 +325,10 @@ final class PatternSearchPlanner {
         || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
         || (!ignoresConstraints
             && builder.context.catalog.uniques().stream()
-                .anyMatch(unique -> unique.label() == label && isNamedBy(unique, equated)))) {
+                .anyMatch(unique ->
+                    unique.findsVertices()
+                        && unique.label() == label
+                        && isNamedBy(unique, equated)))) {
       return Selectivity.ONE;
     }
     return equated.isEmpty() ? Selectivity.NONE : Selectivity.SOME;

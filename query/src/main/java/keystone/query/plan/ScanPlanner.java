@@ -6,7 +6,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
@@ -15,8 +18,10 @@ import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.Unique;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
+import keystone.query.execution.EdgesByEntry;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
 import keystone.query.expression.Call;
@@ -69,7 +74,19 @@ final class ScanPlanner {
       return -1;
     }
     // With no tests, it beats a node only if that has no label either.
-    return selectivity(link.name(), true, context.catalog.types().token(type)) + 2;
+    int token = context.catalog.types().token(type);
+    return selectivity(link.name(), true, token)
+        + (constraintFinding(link.name(), token) == null ? 2 : 1 << 10);
+  }
+
+  /** A unique constraint whose entries find the edges that a variable can be, or null. */
+  private @Nullable Unique constraintFinding(String edge, int type) {
+    Set<Integer> listed =
+        predicates.pushableOn(edge).stream()
+            .filter(Predicates.Test::isExact)
+            .map(test -> context.catalog.properties().token(test.key()))
+            .collect(Collectors.toSet());
+    return EdgesByEntry.constraintOn(type, listed::contains, context.catalog);
   }
 
   void scan(String node) {
@@ -107,6 +124,11 @@ final class ScanPlanner {
     order.move(Route.Kind.EDGES, link.name());
     PathPattern.Relationship syntax = (PathPattern.Relationship) link.syntax();
     int[] types = context.typesToRead(syntax.types());
+    Map<String, String> indexes = context.indexes(true, types[0], Index::ready);
+    Stream.ofNullable(constraintFinding(link.name(), types[0]))
+        .forEach(unique ->
+            indexes.put(
+                context.catalog.properties().name(unique.properties().getFirst()), unique.name()));
     SearchPlanner search = SearchPlanner.find(context, predicates, link.name(), true, types[0]);
     List<PushedFilter> filters = predicates.takeConstant(link.name(), _ -> true);
     PushedFilter join = takeJoin(link.name(), _ -> true);
@@ -114,9 +136,7 @@ final class ScanPlanner {
     int end = builder.newSlot();
     EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
     Scanned edges = new ScannedEdges(Text.of(link, false), edge, filters);
-    builder.add(
-        new ScanStep(
-            edges, join, compile(search, join), context.indexes(true, types[0], Index::ready)));
+    builder.add(new ScanStep(edges, join, compile(search, join), indexes));
     uniqueness.addScannedEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
     if (syntax.arrow() == PathPattern.Arrow.EITHER) {

@@ -25,6 +25,7 @@ record UniqueSeek(String node, Unique unique, List<Predicates.Test> tests) {
     for (Unique unique : context.catalog.uniques()) {
       if (!which.test(unique)
           || !context.uses(Optimisation.KEY_LOOKUPS)
+          || !unique.findsVertices()
           || !predicates.mustHave(node, context.catalog.labels().name(unique.label()))) {
         continue;
       }

@@ -27,7 +27,7 @@ final class EntryCheck {
    */
   static List<Long> run(Execution execution, String name) {
     Unique unique = execution.graph().draftCatalog().unique(name);
-    if (unique == null) {
+    if (unique == null || !unique.type().hasEntries()) {
       throw new KeystoneException(
           ErrorCode.INDEX_NOT_FOUND,
           "There is no unique constraint named " + name + ", other than a key");
@@ -44,12 +44,10 @@ final class EntryCheck {
     long owning = 0;
     for (UniqueCover cover : UniqueCover.ofConstraint(unique, execution.catalog())) {
       ClaimRows reader = new ClaimRows(cover);
-      ReadSpec scan =
-          new ReadSpec.Scan(cover.carrier(), reader.filters(), Limit.NONE, reader.projection());
-      try (Read read = execution.open(scan, ReadInput.NONE)) {
+      try (Read read = execution.open(reader.scan(), ReadInput.NONE)) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {
           List<EntryTable.Claim> claims = reader.claims(rows);
-          Map<VertexId, VertexId> owners =
+          Map<VertexId, EntryTable.Owner> owners =
               table.ownersOf(claims.stream().map(EntryTable.Claim::entry).toList());
           vertices += claims.size();
           owning +=

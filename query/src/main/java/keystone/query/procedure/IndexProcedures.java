@@ -61,7 +61,9 @@ final class IndexProcedures {
 
   static Stream<Index> ofConstraints(Catalog catalog) {
     return Stream.concat(
-        catalog.declaredUniques().stream().map(IndexProcedures::asIndex),
+        catalog.declaredUniques().stream()
+            .filter(unique -> unique.type().hasEntries())
+            .map(IndexProcedures::asIndex),
         catalog.keys().stream().map(IndexProcedures::asIndex));
   }
 
@@ -80,7 +82,7 @@ final class IndexProcedures {
     return new Index(
         unique.id(),
         unique.name(),
-        false,
+        unique.type().onEdges(),
         unique.label(),
         unique.properties(),
         unique.isReady() ? 100 : unique.percent());

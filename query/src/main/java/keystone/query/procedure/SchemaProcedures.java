@@ -1,17 +1,21 @@
 package keystone.query.procedure;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.query.batch.Columns;
+import org.jspecify.annotations.Nullable;
 
 /** The procedures about the graph's names, its constraints and the order of its edges. */
 final class SchemaProcedures {
@@ -51,10 +55,11 @@ final class SchemaProcedures {
               call -> SchemaSurvey.ofEdges(call.execution()).stream()),
           Definition.of(
               Access.READ,
-              "keystone.constraints() (id: INTEGER, name: STRING, type: STRING, entityType: STRING,"
-                  + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>, isKey: BOOLEAN)",
+              "keystone.constraints(entityType?: STRING, kind?: STRING) (id: INTEGER, name: STRING, type: STRING, entityType: STRING,"
+                  + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>, isKey: BOOLEAN,"
+                  + " ownedIndex: STRING OR NULL, propertyType: STRING OR NULL)",
               "What SHOW CONSTRAINTS calls.",
-              call -> constraints(call.catalog(Action.SHOW_CONSTRAINT)).stream()),
+              SchemaProcedures::constraints),
           Definition.of(
               Access.READ,
               "keystone.checkConstraint(name: STRING)"
@@ -107,34 +112,56 @@ final class SchemaProcedures {
                 time.recentWindow()));
   }
 
-  private static List<List<?>> constraints(Catalog catalog) {
-    List<List<?>> all = new ArrayList<>();
-    for (Catalog.Key key : catalog.keys()) {
-      all.add(
-          List.of(
-              (long) key.label(),
-              key.name(),
-              key.saysKey() ? "NODE_KEY" : "UNIQUENESS",
-              "NODE",
-              List.of(catalog.labels().name(key.label())),
-              List.of(catalog.properties().name(key.property())),
-              true));
-    }
-    for (Unique unique : catalog.uniques()) {
-      if (unique.isReady()) {
-        // A key's id is its label's token.
-        all.add(
-            List.of(
-                (long) NameLimits.MAX_NAMES + unique.id(),
-                unique.name(),
-                "UNIQUENESS",
-                "NODE",
-                List.of(catalog.labels().name(unique.label())),
-                unique.properties().stream().map(catalog.properties()::name).toList(),
-                false));
-      }
-    }
-    return all;
+  /** The arguments are parts of an entity type and of a type, such as REL and UNIQUE. */
+  private static Stream<List<?>> constraints(Call call) {
+    Catalog catalog = call.catalog(Action.SHOW_CONSTRAINT);
+    Predicate<Unique> wanted =
+        each ->
+            entityTypeOf(each).contains(Objects.toString(call.argument(0), ""))
+                && each.type().toString().contains(Objects.toString(call.argument(1), ""));
+    return Stream.<List<?>>concat(
+        catalog.keys().stream()
+            .map(SchemaProcedures::asConstraint)
+            .filter(wanted)
+            .map(key -> describe(key, true, catalog)),
+        catalog.uniques().stream()
+            .filter(Unique::isReady)
+            .filter(wanted)
+            .map(other -> describe(other, false, catalog)));
+  }
+
+  private static Unique asConstraint(Catalog.Key key) {
+    ConstraintType type =
+        new ConstraintType(
+            key.saysKey() ? ConstraintType.Kind.KEY : ConstraintType.Kind.UNIQUE, false, List.of());
+    return new Unique(
+        0,
+        key.name(),
+        type,
+        key.label(),
+        List.of(key.property()),
+        Catalog.UNKNOWN,
+        Unique.State.READY,
+        0,
+        Unique.NO_WORKER);
+  }
+
+  private static List<?> describe(Unique constraint, boolean isKey, Catalog catalog) {
+    ConstraintType type = constraint.type();
+    return Arrays.<@Nullable Object>asList(
+        isKey ? constraint.label() : (long) NameLimits.MAX_NAMES + constraint.id(),
+        constraint.name(),
+        type.toString(),
+        entityTypeOf(constraint),
+        List.of(constraint.subject(catalog)),
+        constraint.properties().stream().map(catalog.properties()::name).toList(),
+        isKey,
+        type.hasEntries() ? constraint.name() : null,
+        type.valueTypes().isEmpty() ? null : type.valueType());
+  }
+
+  private static String entityTypeOf(Unique constraint) {
+    return constraint.type().element().toUpperCase(Locale.ROOT);
   }
 
   private static long window(long length) {

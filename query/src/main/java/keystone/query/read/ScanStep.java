@@ -15,11 +15,11 @@ import keystone.model.column.ValueColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
-import keystone.model.read.ReadInput;
 import keystone.model.read.Rows;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
+import keystone.query.execution.EdgesByEntry;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.PropertyName;
@@ -140,9 +140,9 @@ public final class ScanStep extends StreamingStep {
       limit = new Limit(limit.rows(), Filter.KEY, limit.descending());
     }
     try (Read read =
-        execution.open(
-            scanned.spec(execution, filters, limit.withStable(stable), tokens, countOnly),
-            ReadInput.NONE)) {
+        EdgesByEntry.open(
+            execution,
+            scanned.spec(execution, filters, limit.withStable(stable), tokens, countOnly))) {
       if (countOnly) {
         long[] count = Sweep.countByInput(read, 1);
         return Sweep.emitCounts(batch, new int[batch.size()], batch.weights(), count, next);

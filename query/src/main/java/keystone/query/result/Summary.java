@@ -11,13 +11,24 @@ import org.jspecify.annotations.Nullable;
  * @param counters those that are not zero
  * @param plan for EXPLAIN, the plan in the form of Bolt's {@code plan}
  * @param profile for PROFILE, the plan and its counts in the form of Bolt's {@code profile}
+ * @param notice what a schema command has done that its text does not say
  */
 public record Summary(
     Map<Counter, Long> counters,
     @Nullable Map<String, Object> plan,
     @Nullable Map<String, Object> profile,
-    List<UnknownName> warnings) {
+    List<UnknownName> warnings,
+    @Nullable String notice) {
   public static final Summary EMPTY = new Summary(Map.of(), null, null);
+
+  /** One without a notice. */
+  public Summary(
+      Map<Counter, Long> counters,
+      @Nullable Map<String, Object> plan,
+      @Nullable Map<String, Object> profile,
+      List<UnknownName> warnings) {
+    this(counters, plan, profile, warnings, null);
+  }
 
   /** One without warnings. */
   public Summary(

@@ -10,6 +10,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.UniqueCover;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Limit;
@@ -92,7 +93,7 @@ public final class DeleteStep extends WritingStep {
     long[] halves = new long[vertices.size()];
     List<Rows> chunks = new ArrayList<>();
     Memory.Reservation memory = execution.reserve();
-    try (Read read = execution.open(allEdges(), ReadInput.of(vertices))) {
+    try (Read read = execution.open(allEdges(execution), ReadInput.of(vertices))) {
       List<VertexId> all = IntStream.range(0, vertices.size()).mapToObj(vertices::get).toList();
       execution.entities().prepareToDelete(all);
       execution.mutations().uniqueValues().prepareToDelete(all);
@@ -136,7 +137,7 @@ public final class DeleteStep extends WritingStep {
   /** A user can neither delete an edge that is hidden from it, nor leave one without an end. */
   private void requireNoHiddenEdges(
       Execution execution, VertexColumn vertices, long[] seen, boolean[] staged) {
-    ReadSpec count = allEdges().with(List.of(), Limit.NONE, Projection.COUNT);
+    ReadSpec count = allEdges(execution).with(List.of(), Limit.NONE, Projection.COUNT);
     try (Read read = execution.openUnfiltered(count, ReadInput.of(vertices), Guess.NONE)) {
       long[] stored = Sweep.countByInput(read, vertices.size());
       for (int row = 0; row < stored.length; row++) {
@@ -151,7 +152,9 @@ public final class DeleteStep extends WritingStep {
     }
   }
 
-  private ReadSpec allEdges() {
+  private ReadSpec allEdges(Execution execution) {
+    Projection edges =
+        UniqueCover.anyEdgesHaveEntries(execution.catalog()) ? Projection.EVERYTHING : IDENTITY;
     return new ReadSpec.Expand(
         true,
         true,
@@ -161,7 +164,7 @@ public final class DeleteStep extends WritingStep {
         null,
         null,
         mayStage ? new Limit(Graph.MOST_HALVES_AT_ONCE + 1, Limit.ANY_ORDER, false) : Limit.NONE,
-        detach ? IDENTITY : Projection.COUNT);
+        detach ? edges : Projection.COUNT);
   }
 
   private static void deleteEdges(Mutations mutations, VertexId near, Rows rows, int group) {
@@ -174,7 +177,7 @@ public final class DeleteStep extends WritingStep {
               rows.type(group),
               outgoing ? near : far,
               outgoing ? far : near,
-              PropertyMap.EMPTY));
+              rows.wholeRows().isEmpty() ? PropertyMap.EMPTY : rows.wholeRows().get(row)));
     }
   }
 

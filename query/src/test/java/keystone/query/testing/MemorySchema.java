@@ -39,19 +39,22 @@ final class MemorySchema {
     if (!(command instanceof SchemaCommand.CreateConstraint key)) {
       throw KeystoneException.unsupported("This command, in memory,");
     }
-    createTokens(List.of(key.label()), List.of(), key.properties());
-    int label = catalog.labels().token(key.label());
+    boolean onEdges = key.type().onEdges();
+    List<String> subject = List.of(key.label());
+    createTokens(onEdges ? List.of() : subject, onEdges ? subject : List.of(), key.properties());
+    int label = (onEdges ? catalog.types() : catalog.labels()).token(key.label());
     List<Integer> properties = key.properties().stream().map(catalog.properties()::token).toList();
-    if (properties.equals(List.of(catalog.keyProperty(label)))) {
+    if (key.mayBeKey() && properties.equals(List.of(catalog.keyProperty(label)))) {
       return false;
     }
-    if (catalog.key(label) != null || properties.size() > 1) {
+    if (catalog.key(label) != null || !key.mayBeKey()) {
       // Nothing is built, so the label must be empty.
       int id = uniques.size();
       uniques.add(
           new Unique(
               id,
               "unique" + id,
+              key.type(),
               label,
               properties,
               Unique.FIRST_ENTRY_LABEL + id,
@@ -62,7 +65,7 @@ final class MemorySchema {
       return true;
     }
     String name = Objects.requireNonNullElse(key.name(), key.label() + "_key");
-    keys.add(new Catalog.Key(name, label, properties.getFirst(), key.required()));
+    keys.add(new Catalog.Key(name, label, properties.getFirst(), key.type().requiresValues()));
     publish();
     return true;
   }

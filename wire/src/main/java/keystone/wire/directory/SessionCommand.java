@@ -9,6 +9,7 @@ import keystone.model.access.Role;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.IndexType;
@@ -253,20 +254,22 @@ public sealed interface SessionCommand {
    *
    * @param tentative it stays hidden until {@link PublishUnique}, and goes when its worker does
    */
-  record DeclareUnique(String name, int label, List<Integer> properties, boolean tentative)
+  record DeclareUnique(
+      String name, ConstraintType type, int label, List<Integer> properties, boolean tentative)
       implements SessionCommand {
     public DeclareUnique(String name, int label, List<Integer> properties) {
-      this(name, label, properties, false);
+      this(name, ConstraintType.UNIQUE_VERTICES, label, properties, false);
     }
 
     public DeclareUnique asTentative() {
-      return new DeclareUnique(name, label, properties, true);
+      return new DeclareUnique(name, type, label, properties, true);
     }
 
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(tentative ? 74 : 70);
+      out.writeByte(tentative ? 79 : 78);
       out.writeString(name);
+      type.write(out);
       out.writeVarInt(label);
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
     }
@@ -573,12 +576,13 @@ public sealed interface SessionCommand {
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
       case 7, 77 -> CreateIndex.read(in, kind == 77);
-      case 70, 74 ->
+      case 70, 74, 78, 79 ->
           new DeclareUnique(
               in.readString(),
+              kind < 78 ? ConstraintType.UNIQUE_VERTICES : ConstraintType.read(in),
               in.readVarInt(),
               List.copyOf(in.readList(ByteReader::readVarInt)),
-              kind == 74);
+              kind == 74 || kind == 79);
       case 75 -> new PublishUnique(in.readVarInt());
       case 71 -> new DropUnique(in.readVarInt(), in.readBoolean());
       case 72 -> new AssignUnique(in.readVarInt(), in.readBoolean());

@@ -1,0 +1,46 @@
+package keystone.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import keystone.model.catalog.ConstraintType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import is held to constraints of existence and type, and to those on edges. */
+class ConstrainedImportTest extends ImportFixture {
+  @Test
+  void aVertexWithoutARequiredValueIsNamed() throws IOException {
+    cluster.declare(new ConstraintType(ConstraintType.Kind.EXISTENCE, false, List.of()), "A", "n");
+    nodes("A=" + file("a.csv", "id,n\n1,5\n2,\n"));
+    assertRefusal().contains("line 3, column n", "is missing");
+  }
+
+  @Test
+  void anEdgeWithAValueOfAnotherTypeIsNamed() throws IOException {
+    cluster.declare(
+        new ConstraintType(ConstraintType.Kind.TYPE, true, List.of("INTEGER")), "T", "ref");
+    nodes("A=" + file("a.csv", "id\n1\n"));
+    edges("T:A:A=" + file("t.csv", "from,to,ref\n1,1,x\n"));
+    assertRefusal().contains("line 2, column ref", "STRING, and not INTEGER");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void edgesAreUniqueInTheFilesAndTheClusterUnlessTheyAreSkipped(int processes) throws IOException {
+    cluster.declare(new ConstraintType(ConstraintType.Kind.UNIQUE, true, List.of()), "T", "ref");
+    parts = processes;
+    skipDangling = true;
+    nodes("A=" + file("a.csv", "id\n1\n2\n"));
+    edges("T:A:A=" + file("t.csv", "from,to,ref\n1,2,a\n1,2,b\n1,9,b\n9,1,c\n2,1,\n"));
+    load();
+    assertThat(cluster.entryCount()).isEqualTo(2);
+
+    parts = 1;
+    edges("T:A:A=" + file("u.csv", "from,to,ref\n2,2,a\n1,1,c\n2,1,c\n"));
+    assertRefusal().contains("line 2, column ref", "already in the cluster", "line 4, column ref");
+    assertThat(cluster.entryCount()).isEqualTo(2);
+  }
+}
