@@ -1,6 +1,10 @@
 package keystone.cli.role;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URL;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -29,11 +33,19 @@ final class Preloading {
   static synchronized void modulesOf(Class<?>... members)
       throws IOException, URISyntaxException, ClassNotFoundException {
     for (Class<?> member : members) {
-      Path module = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
-      for (String name : classesIn(module)) {
+      for (String name : classesIn(moduleOf(member))) {
         resolveClassesNamedBy(Class.forName(name, true, member.getClassLoader()));
       }
     }
+  }
+
+  /** Not its code source, which is where the jar lay when the start-up cache was made. */
+  private static Path moduleOf(Class<?> member) throws IOException, URISyntaxException {
+    URL file = requireNonNull(member.getResource(member.getSimpleName() + SUFFIX));
+    return Path.of(
+        file.openConnection() instanceof JarURLConnection jar
+            ? jar.getJarFileURL().toURI()
+            : file.toURI().resolve("../".repeat(member.getPackageName().split("\\.", -1).length)));
   }
 
   private static void resolveClassesNamedBy(Class<?> type) {
