@@ -30,7 +30,10 @@ public final class CoreLoad {
   /** The share of its time that the core loop has worked, in which each tick counts for half. */
   private double coreShare;
 
-  /** For how long the core loop has worked since it started, and the read loops in all. */
+  /**
+   * The CPU time of the core loop, and of the read loops in all. Time spent waiting for a core must
+   * not count: more threads would only take more of what is short.
+   */
   public record Meter(LongSupplier coreNanos, LongSupplier readNanos) {
     /** For loops whose work takes no time. */
     public static final Meter IDLE = new Meter(() -> 0, () -> 0);
@@ -72,7 +75,7 @@ public final class CoreLoad {
     }
   }
 
-  void full() {
+  private void full() {
     busy = true;
     fullAtNanos = loop.nowNanos();
   }

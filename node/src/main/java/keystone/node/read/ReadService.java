@@ -41,9 +41,6 @@ public final class ReadService implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ReadService.class);
   private static final int MAX_WAITING = 8192;
 
-  /** With this many reads waiting for a turn, the core loop is full before its next review. */
-  private static final int FULL_CORE_QUEUE = 256;
-
   /** Replies that have yet to leave are in no budget, so no more are made beyond this. */
   private static final long MAX_UNSENT_BYTES = 32 << 20;
 
@@ -60,7 +57,6 @@ public final class ReadService implements Receiver {
   private final PartitionReader reader;
   private final WarmUp warmUp;
   private final CoreLoad load;
-  private final boolean besideWrites;
   private final TeamTurns turns;
   private final Map<Request, Waiting> waiting = new HashMap<>();
   private final int maxRequestBytes;
@@ -94,7 +90,6 @@ public final class ReadService implements Receiver {
   public ReadService(
       Loop loop, NodeParts node, WarmUp warmUp, CoreLoad load, boolean besideWrites) {
     this.load = load;
-    this.besideWrites = besideWrites;
     this.warmUp = warmUp;
     this.loop = loop;
     this.replicas = node.replicas();
@@ -192,9 +187,6 @@ public final class ReadService implements Receiver {
       return;
     }
     startWaiting(request, job);
-    if (besideWrites && turns.deferredCount() >= FULL_CORE_QUEUE) {
-      load.full();
-    }
     turns.defer(
         job.team,
         job.deadlineNanos,

@@ -93,10 +93,6 @@ final class TeamTurns {
     return team.flow.size() == 0 && team.flow.isWithinShare() && coreTurnNanos < CORE_TURN_NANOS;
   }
 
-  int deferredCount() {
-    return queue.size();
-  }
-
   /** Runs a read in its team's turn, or sheds it at its deadline. */
   void defer(Account team, long deadlineNanos, Deferred read) {
     team.flow.add(read, deadlineNanos);
