@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.node.replica.HistorySettings;
@@ -25,12 +26,14 @@ import keystone.sim.fault.Fault;
 import keystone.sim.fault.Nemesis;
 import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
+import keystone.sim.workload.FeedFollower;
 import keystone.sim.workload.History;
 import keystone.sim.workload.Migrations;
 import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.directory.AdminCommand;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: clients work through a storm of faults, and then the healed cluster must recover. */
 public final class Run {
@@ -50,6 +53,9 @@ public final class Run {
    */
   private static final long[] CROWD_IDLE_NANOS = {0, 6_000_000, 100_000_000};
 
+  /** Two seeds in this many follow the change feed. */
+  private static final int FEED_PERIOD = 5;
+
   private final Simulation simulation;
   private final long crowdIdleNanos;
   private final Scenario scenario;
@@ -58,6 +64,10 @@ public final class Run {
   private final Observer observer = new Observer();
   private final Map<String, Proxy> proxies = new LinkedHashMap<>();
   private final SimCluster cluster;
+
+  /** Null in the seeds that leave the change feed off. */
+  private final @Nullable FeedFollower feed;
+
   private boolean storming;
 
   private record Proxy(SimProcess process, Client client) {}
@@ -90,6 +100,13 @@ public final class Run {
             observer,
             this::proxyStarted);
     observer.history().watch(cluster.bucket());
+    feed =
+        Math.floorMod(seed, FEED_PERIOD) >= 2
+            ? null
+            : new FeedFollower(
+                scenario.partitions(),
+                () -> observer.image().catalog().feed(),
+                () -> observer.history().state().archive().start());
     simulation
         .network()
         .setTap((from, to, message) -> {
@@ -113,6 +130,9 @@ public final class Run {
     demand("every partition is placed", cluster::isFullyReplicated);
     demandOfAClient("the accounts are opened", Client::setUp);
 
+    if (feed != null) {
+      demandOfAClient("the posts have a key", feed::setUp);
+    }
     Nemesis nemesis = new Nemesis(simulation, cluster, scenario.faults(), trace);
     storming = true;
     proxies.values().forEach(this::startClients);
@@ -206,6 +226,12 @@ public final class Run {
         observer.history().startRestores(simulation.newProcess("restore"));
     demand("the history is restored", restoring::isDone);
     restoring.join();
+    if (feed != null) {
+      demandOfAClient("the change feed is on", client -> feed.turn(client, true));
+      demandOfAClient(
+          "the change feed is read to its end", client -> feed.read(client, Integer.MAX_VALUE));
+      observer.history().checkFeed(feed.stretches());
+    }
   }
 
   private List<Machine> nodesToRoll() {
@@ -268,49 +294,58 @@ public final class Run {
   }
 
   private void startClients(Proxy proxy) {
+    Client client = proxy.client;
     for (int i = 0; i < CLIENTS_PER_PROXY; i++) {
-      proxy.process.execute(() -> Fiber.start(proxy.process, () -> work(proxy.client)));
+      repeat(proxy, 1, () -> work(client));
     }
-    proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeIndexes(proxy.client)));
-    proxy.process.execute(() -> Fiber.start(proxy.process, () -> keepAsking(proxy.client)));
-    proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeSeating(proxy.client)));
-    proxy.process.execute(() -> Fiber.start(proxy.process, () -> migrate(proxy.client)));
-  }
-
-  private void migrate(Client client) {
-    while (storming) {
-      var _ = new Migrations(client).migrate();
-      Fiber.sleep(client.random().nextLong(20 * MAX_THINK_NANOS));
+    repeat(proxy, 10, () -> changeIndexes(client));
+    repeat(proxy, 1, client::askOne);
+    repeat(proxy, 3, () -> new Seating(client).doAnything());
+    repeat(proxy, 20, () -> new Migrations(client).migrate());
+    if (feed != null) {
+      startFeedClients(proxy, feed);
     }
   }
 
-  private void keepAsking(Client client) {
-    while (storming) {
-      var _ = client.askOne();
-      Fiber.sleep(client.random().nextLong(MAX_THINK_NANOS));
-    }
+  private void startFeedClients(Proxy proxy, FeedFollower follower) {
+    Client client = proxy.client;
+    repeat(proxy, 20, () -> follower.turn(client, client.random().nextInt(12) > 0));
+    repeat(proxy, 4, () -> follower.read(client, 1L << client.random().nextInt(10)));
+    // Writes that start together tend to commit in one version.
+    repeat(
+        proxy,
+        4,
+        () ->
+            Stream.generate(() ->
+                    Fiber.submit(
+                        proxy.process,
+                        () -> {
+                          follower.write(client);
+                          return true;
+                        }))
+                .limit(3)
+                .toList()
+                .forEach(Fiber::await));
   }
 
-  private void changeIndexes(Client client) {
-    while (storming) {
-      var _ =
-          client.random().nextInt(6) == 0 ? client.declareCommonFlag() : client.changeAnyIndex();
-      Fiber.sleep(client.random().nextLong(10 * MAX_THINK_NANOS));
-    }
+  private void repeat(Proxy proxy, int thinkFactor, Runnable step) {
+    proxy.process.execute(() ->
+        Fiber.start(
+            proxy.process,
+            () -> {
+              while (storming) {
+                step.run();
+                Fiber.sleep(proxy.client.random().nextLong(thinkFactor * MAX_THINK_NANOS));
+              }
+            }));
   }
 
-  private void changeSeating(Client client) {
-    while (storming) {
-      var _ = new Seating(client).doAnything();
-      Fiber.sleep(client.random().nextLong(3 * MAX_THINK_NANOS));
-    }
+  private static void changeIndexes(Client client) {
+    var _ = client.random().nextInt(6) == 0 ? client.declareCommonFlag() : client.changeAnyIndex();
   }
 
-  private void work(Client client) {
-    while (storming) {
-      var _ = client.random().nextInt(3) == 0 ? client.askAnything() : client.writeAnything();
-      Fiber.sleep(client.random().nextLong(MAX_THINK_NANOS));
-    }
+  private static void work(Client client) {
+    var _ = client.random().nextInt(3) == 0 ? client.askAnything() : client.writeAnything();
   }
 
   private void demandOfAClient(String goal, Predicate<Client> attempt) {

@@ -8,7 +8,7 @@ import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The shape of the local cluster that a run starts. */
-final class ClusterOptions {
+public final class ClusterOptions {
   @Option(names = "--port", description = "The first proxy's port. Default: a free one.")
   int port;
 
@@ -47,7 +47,7 @@ final class ClusterOptions {
   }
 
   /** Returns the options for a small cluster that can take a backup of this one. */
-  List<String> forCopy() throws IOException {
+  public List<String> forCopy() throws IOException {
     return List.of(
         "--port=" + freePort(),
         "--partitions=" + partitions,

@@ -21,6 +21,7 @@ import keystone.verify.fault.LocalCluster;
 import keystone.verify.fault.Nemesis;
 import keystone.verify.fault.Upgrade;
 import keystone.verify.load.Access;
+import keystone.verify.load.FeedReader;
 import keystone.verify.load.Proxies;
 import keystone.verify.load.Workload;
 import keystone.verify.record.Event;
@@ -115,6 +116,14 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--imports", description = "Also import all the time, and kill some imports.")
   boolean imports;
 
+  // Checks that the change feed misses nothing. It is off because the feed is, in a new cluster.
+  // Turn it
+  // on after a change to the feed or the archive, and before a release. See journal/change-feed.md.
+  @Option(
+      names = "--feed",
+      description = "Also follow the change feed, and compare its copy with the graph.")
+  boolean feed;
+
   @Option(
       names = "--patience",
       paramLabel = "SECONDS",
@@ -177,9 +186,9 @@ public final class Main implements Callable<Integer> {
           "--seconds, --rate and --calm-every must be positive, and each proxy needs one of the --clients");
     } else if (teams < 0) {
       throw new IllegalArgumentException("--teams cannot be negative");
-    } else if ((copies || teams > 0) && !attach.isEmpty()) {
+    } else if ((copies || feed || teams > 0) && !attach.isEmpty()) {
       throw new IllegalArgumentException(
-          "--copies and --teams need a cluster of their own, not --attach");
+          "--copies, --feed and --teams need a cluster of their own, not --attach");
     } else if (later != null
         && !(attach.isEmpty() && Files.isExecutable(later.resolve("keystone")))) {
       throw new IllegalArgumentException(
@@ -213,7 +222,7 @@ public final class Main implements Callable<Integer> {
         drive(
             recorder,
             attach,
-            (workload, end) -> {
+            (_, workload, end) -> {
               startImports(
                   workload, new Commands(home, folder, importFlags), folder.resolve("import"));
               watch(recorder, workload, end);
@@ -233,9 +242,10 @@ public final class Main implements Callable<Integer> {
       drive(
           recorder,
           cluster.start(options),
-          (workload, end) -> {
+          (proxies, workload, end) -> {
             if (copies) {
-              workload.startCopies(new Copier(cluster, shape::forCopy, copied, recorder));
+              workload.startCopies(
+                  new Copier(cluster, shape::forCopy, copied, recorder, proxies::nudge));
             }
             startImports(workload, cluster.commands(), data.resolveSibling("import"));
             new Nemesis(cluster, workload, recorder, oldDisks, patience())
@@ -264,21 +274,26 @@ public final class Main implements Callable<Integer> {
   }
 
   private interface Phase {
-    void run(Workload workload, Instant end) throws IOException, InterruptedException;
+    void run(Proxies proxies, Workload workload, Instant end)
+        throws IOException, InterruptedException;
   }
 
   private void drive(Recorder recorder, List<String> addresses, Phase underLoad)
       throws IOException, InterruptedException {
-    try (Proxies proxies = new Proxies(addresses, planned, teams, access, recorder)) {
+    try (Proxies proxies = new Proxies(addresses, planned, teams, access, recorder);
+        FeedReader reader = feed ? new FeedReader(proxies, recorder) : null) {
       Workload workload = new Workload(proxies, recorder, seed, clients);
       workload.start(rate, !noIndexes, planned);
       try {
-        underLoad.run(workload, Instant.now().plusSeconds(seconds));
+        underLoad.run(proxies, workload, Instant.now().plusSeconds(seconds));
       } finally {
         workload.stop();
       }
       recorder.note("read back, after " + workload.acknowledgedWrites() + " writes");
       workload.readBack(patience());
+      if (reader != null) {
+        reader.finish(patience());
+      }
     }
   }
 

@@ -38,7 +38,13 @@ class SeededRunTest {
     String faults = "--faults=kill,move";
     assertThat(
             Main.run(
-                "--seed=2", "--seconds=20", "--rate=200", "--imports", faults, "--dir=" + folder))
+                "--seed=2",
+                "--seconds=20",
+                "--rate=200",
+                "--imports",
+                "--feed",
+                faults,
+                "--dir=" + folder))
         .isZero();
   }
 

@@ -74,6 +74,11 @@ public final class StatementParser {
     if (context.command() == null) {
       return conversion.clauses().query(context.queryWithLocalDefinitions());
     }
+    if (context.command().alterCommand() != null
+        && context.command().alterCommand().alterDatabase() != null) {
+      return new DatabaseConverter(conversion)
+          .alter(context.command().alterCommand().alterDatabase());
+    }
     Query access = new AccessConverter(conversion).command(context.command());
     return access != null ? access : new SchemaConverter(conversion).command(context.command());
   }

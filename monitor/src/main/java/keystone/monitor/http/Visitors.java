@@ -28,7 +28,7 @@ public record Visitors(Origins origins, boolean exposed) {
   private static final String BEARER = "Bearer ";
 
   public static TransactionOptions.Client clientOf(Site.Request request) {
-    return new TransactionOptions.Client(
+    return new TransactionOptions.Client("http", 
         request.clientHost(), request.headers().get(HttpHeaderNames.USER_AGENT, ""));
   }
 

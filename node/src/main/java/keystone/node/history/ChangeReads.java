@@ -1,18 +1,80 @@
 package keystone.node.history;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
 import keystone.store.manifest.Manifest;
+import keystone.store.partition.Partition;
+import keystone.wire.Peer;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.ChangesReply;
 import keystone.wire.history.ReadChanges;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@link ReadChanges} from a node's copies (A1). Call it on the node's loop only. */
-record ChangeReads(NodeParts node) {
-  ChangesReply answer(ReadChanges request) {
+final class ChangeReads {
+  private final NodeParts node;
+  private final NodeAgent agent;
+  private final HistoryUploads uploads;
+
+  /** The requests that wait for the change feed's records, by their ids. */
+  private final Map<Long, Duty> capturing = new HashMap<>();
+
+  ChangeReads(NodeParts node, NodeAgent agent, HistoryUploads uploads) {
+    this.node = node;
+    this.agent = agent;
+    this.uploads = uploads;
+  }
+
+  void answer(Peer from, ReadChanges request) {
+    capturing.values().removeIf(duty -> !duty.isRunning());
+    if (capturing.containsKey(request.id())) {
+      from.send(new ChangesReply(request.id(), true, List.of()));
+      return;
+    }
+    List<ChangesReply.Chunk> chunks = read(request);
+    if (chunks.stream().anyMatch(chunk -> ChangeFile.hasCapture(chunk.commits()))) {
+      answerWithFeedRecords(from, request, chunks);
+    } else {
+      from.send(new ChangesReply(request.id(), false, chunks));
+    }
+  }
+
+  private void answerWithFeedRecords(
+      Peer from, ReadChanges request, List<ChangesReply.Chunk> chunks) {
+    List<Partition> copies =
+        request.cursors().stream()
+            .limit(chunks.size())
+            .map(cursor -> node.replicas().get(cursor.partition()).heldCopy().data())
+            .toList();
+    FeedCapture capture =
+        new FeedCapture(
+            node,
+            uploads,
+            HistoryUploads.layoutOf(agent.image()),
+            request.marks(),
+            request.verdicts());
+    capturing
+        .computeIfAbsent(request.id(), _ -> new Duty(node.loop()))
+        .startIfIdle(() -> {
+          List<ChangesReply.Chunk> answer = List.of();
+          try {
+            for (int at = 0; at < chunks.size(); at++) {
+              capture.add(copies.get(at), request.cursors().get(at).after(), chunks.get(at));
+            }
+            answer = capture.finish();
+          } finally {
+            from.send(new ChangesReply(request.id(), false, answer));
+          }
+        });
+  }
+
+  private List<ChangesReply.Chunk> read(ReadChanges request) {
     List<ChangesReply.Chunk> chunks = new ArrayList<>();
     int roomBytes = node.settings().transferBytes();
     for (ReadChanges.Cursor cursor : request.cursors()) {
@@ -23,7 +85,7 @@ record ChangeReads(NodeParts node) {
       chunks.add(chunk);
       roomBytes -= chunk.commits().length;
     }
-    return new ChangesReply(request.id(), chunks);
+    return chunks;
   }
 
   /** Returns null to refuse (R2). */
@@ -54,6 +116,7 @@ record ChangeReads(NodeParts node) {
             .filter(spill -> spill.overlaps(cursor.after(), request.through()))
             .map(spill -> spill.within(cursor.after(), request.through()))
             .toList();
-    return new ChangesReply.Chunk(logged.through(), logged.pending(), spills, logged.commits());
+    return new ChangesReply.Chunk(
+        logged.through(), logged.pending(), spills, logged.commits(), logged.feedRecords());
   }
 }

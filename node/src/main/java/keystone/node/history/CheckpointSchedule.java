@@ -17,11 +17,13 @@ record CheckpointSchedule(HistorySettings settings) {
   /** The commands that are due. */
   List<HistoryCommand> review(HistoryState state, ClusterTime time, int ownerEpoch) {
     List<HistoryCommand> due = new ArrayList<>();
+    // First, so that a cluster with a limit and no archive is one that keeps no history.
+    next(state.scheduled(), time, ownerEpoch).ifPresent(due::add);
     long maxKeepSeconds = settings.maxKeep().toSeconds();
     if (state.maxKeepSeconds() != maxKeepSeconds) {
       due.add(new HistoryCommand.Limit(maxKeepSeconds));
     }
-    next(state.scheduled(), time, ownerEpoch).ifPresent(due::add);
+
     state.listed().stream()
         .filter(each -> isOver(each, state.scheduled(), time))
         .forEach(each -> due.add(new HistoryCommand.Drop(each.version(), each.name())));

@@ -11,7 +11,7 @@ import keystone.model.io.ByteWriter;
 import keystone.node.log.RecordKind;
 import keystone.node.log.Records;
 import keystone.node.replica.Copy;
-import keystone.store.history.ChangeFile;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangesReply;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +121,6 @@ final class CommitScan {
         ChangeFile.writePart(found.version, part, section);
       }
     }
-    return new ChangesReply.Chunk(through, pending, List.of(), section.toArray());
+    return new ChangesReply.Chunk(through, pending, List.of(), section.toArray(), new byte[0]);
   }
 }

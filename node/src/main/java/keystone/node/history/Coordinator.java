@@ -32,7 +32,7 @@ record Coordinator(
   }
 
   HistoryLayout layout() {
-    return new HistoryLayout(image.clusterId(), image.ownerRecord().ownerEpoch());
+    return HistoryUploads.layoutOf(image);
   }
 
   /** This and the rest block the calling fiber. */

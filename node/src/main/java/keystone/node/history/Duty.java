@@ -3,6 +3,7 @@ package keystone.node.history;
 import java.util.concurrent.CancellationException;
 import keystone.blob.BlobException;
 import keystone.model.KeystoneException;
+import keystone.model.io.FormatException;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class Duty {
     running = false;
     if (failure != null) {
       switch (BlobException.unwrap(failure)) {
-        case KeystoneException _, BlobException _, CancellationException _ ->
+        case KeystoneException _, FormatException _, BlobException _, CancellationException _ ->
             LOG.debug("Work on the history will be begun again", failure);
         default -> throw new IllegalStateException("Work on the history has failed", failure);
       }

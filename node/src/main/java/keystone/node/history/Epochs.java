@@ -1,5 +1,6 @@
 package keystone.node.history;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,17 +8,21 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.blob.Urgency;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Feed;
+import keystone.model.catalog.LabelMarks;
 import keystone.runtime.Fiber;
-import keystone.store.history.Epoch;
 import keystone.store.history.HistoryLayout;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Epoch;
+import keystone.wire.history.EpochLinks;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
@@ -36,6 +41,9 @@ final class Epochs {
   /** A turn may have begun just before the last epoch was logged. */
   private long leastFrontier;
 
+  private String lastHeader = "";
+  private EpochLinks lastLinks = EpochLinks.NONE;
+
   Epochs(NodeCalls calls) {
     this.calls = calls;
   }
@@ -48,6 +56,8 @@ final class Epochs {
     if (after < leastFrontier) {
       return;
     }
+    List<LabelMarks.Mark> marks =
+        LabelMarks.all(image.catalog().labels(), image.catalog().properties());
     int shards =
         Math.min(image.partitionCount(), Math.ceilDiv(image.nodes().size(), NODES_A_SHARD));
     List<CompletableFuture<ShardOrder.Reply>> orders =
@@ -66,6 +76,7 @@ final class Epochs {
                             after,
                             now.version(),
                             now.decisions(),
+                            marks,
                             sources)))
             .toList();
     List<ChangeFileRef> files = new ArrayList<>();
@@ -85,8 +96,14 @@ final class Epochs {
             now.nextId(),
             turn.state().archive().header(),
             changed,
-            files);
-    String header = turn.uploads().put(nonce -> turn.layout().epoch(epoch, nonce), epoch.encode());
+            files,
+            linksAfter(turn));
+    ByteBuffer encoded = epoch.encode();
+    String header =
+        turn.uploads()
+            .put(nonce -> turn.layout().epoch(epoch, encoded.remaining(), nonce), encoded);
+    lastHeader = header;
+    lastLinks = epoch.links();
     // After a long stall, its first spills may have been swept.
     Stream<String> needed =
         files.stream()
@@ -95,6 +112,26 @@ final class Epochs {
     turn.confirm(Stream.concat(needed, Stream.of(header)).toList());
     turn.log(new HistoryCommand.Advance(after, now.version(), header));
     leastFrontier = after + 1;
+  }
+
+  /** They reach back as far as a cursor of the change feed can (D4). */
+  private EpochLinks linksAfter(Coordinator turn) {
+    HistoryState.Archive archive = turn.state().archive();
+    Feed feed = turn.image().catalog().feed();
+    if (!feed.isOn() || archive.frontier() <= Math.max(feed.since(), archive.start())) {
+      return EpochLinks.NONE;
+    }
+    EpochLinks.Link previous = archive.latest();
+    if (!previous.header().equals(lastHeader)) {
+      byte[] bytes =
+          Fiber.await(
+              turn.uploads()
+                  .blobs()
+                  .get(previous.header(), 0, previous.sizeBytes(), Urgency.DURABILITY));
+      lastLinks = Epoch.decode(bytes, previous.header()).links();
+      lastHeader = previous.header();
+    }
+    return lastLinks.next(previous);
   }
 
   /** Also deletes the history of the clusters that have been released (K8). */

@@ -6,8 +6,9 @@ import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
-import keystone.store.history.ChangeFile;
 import keystone.store.history.HistoryLayout;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 
 /**
@@ -15,6 +16,10 @@ import keystone.wire.history.ChangeFileRef;
  * swept with the archive.
  */
 record HistoryUploads(Loop loop, BlobStore blobs) {
+  static HistoryLayout layoutOf(ClusterImage image) {
+    return new HistoryLayout(image.clusterId(), image.ownerRecord().ownerEpoch());
+  }
+
   /** Returns the object's name, which is made from a nonce. */
   String put(LongFunction<String> names, ByteBuffer content) {
     String name;

@@ -43,7 +43,11 @@ final class NodeCalls {
   private void receive(Peer from, int tag, ByteReader body) {
     if (tag == StorageTags.CHANGES_REPLY) {
       ChangesReply reply = ChangesReply.read(body);
-      reads.answer(reply.id(), reply);
+      if (reply.working()) {
+        reads.extend(reply.id());
+      } else {
+        reads.answer(reply.id(), reply);
+      }
     } else if (tag == StorageTags.SHARD_REPLY) {
       ShardOrder.Reply reply = ShardOrder.Reply.read(body);
       if (reply.status() == ShardOrder.Status.WORKING) {

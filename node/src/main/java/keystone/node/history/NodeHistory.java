@@ -18,7 +18,6 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ImageDelta;
-import keystone.wire.history.ChangesReply;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
 import keystone.wire.history.ReadChanges;
@@ -38,6 +37,7 @@ public final class NodeHistory {
   private final HistoryClient directory;
   private final HistoryUploads uploads;
   private final NodeCalls calls;
+  private final ChangeReads reads;
   private final Epochs epochs;
   private final CheckpointSchedule schedule;
   private final Duty looking;
@@ -82,6 +82,7 @@ public final class NodeHistory {
     directory = new HistoryClient(loop, network, members, () -> agent.image().clusterId());
     uploads = new HistoryUploads(loop, blobs);
     calls = new NodeCalls(loop, network);
+    reads = new ChangeReads(node, agent, uploads);
     epochs = new Epochs(calls);
     schedule = new CheckpointSchedule(node.settings().history());
     looking = new Duty(loop);
@@ -93,8 +94,8 @@ public final class NodeHistory {
     turnDueNanos = loop.nowNanos();
   }
 
-  public ChangesReply answer(ReadChanges request) {
-    return new ChangeReads(node).answer(request);
+  public void answer(Peer from, ReadChanges request) {
+    reads.answer(from, request);
   }
 
   /** An order is repeated until it is answered, and waits for any earlier one for its shard. */

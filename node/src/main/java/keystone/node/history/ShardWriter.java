@@ -10,8 +10,8 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.runtime.Fiber;
-import keystone.store.history.ChangeFile;
 import keystone.store.history.HistoryLayout;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.ChangesReply;
 import keystone.wire.history.ReadChanges;
@@ -85,7 +85,12 @@ final class ShardWriter {
             left.source.address(),
             id ->
                 new ReadChanges(
-                    id, left.source.process(), order.through(), left.cursors, left.verdicts)));
+                    id,
+                    left.source.process(),
+                    order.through(),
+                    order.marks(),
+                    left.cursors,
+                    left.verdicts)));
   }
 
   private Remainder take(Remainder asked, List<ChangesReply.Chunk> chunks) {
@@ -130,7 +135,7 @@ final class ShardWriter {
       upload();
     }
     files.addAll(chunk.spills());
-    file.add(partition, chunk.commits());
+    file.add(partition, chunk);
   }
 
   private void upload() {

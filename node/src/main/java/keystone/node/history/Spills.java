@@ -3,18 +3,21 @@ package keystone.node.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
 import keystone.directory.client.NodeAgent;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Fiber;
-import keystone.store.history.ChangeFile;
 import keystone.store.history.HistoryLayout;
 import keystone.store.manifest.KeptHistory;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.ChangesReply;
 import keystone.wire.history.HistoryBounds;
@@ -25,7 +28,7 @@ import keystone.wire.history.HistoryBounds;
  */
 public final class Spills {
   /** A spill's objects are this many times as large as a message. */
-  private static final int TRANSFERS_A_FILE = 4;
+  static final int TRANSFERS_A_FILE = 4;
 
   private final NodeParts node;
   private final NodeAgent agent;
@@ -93,15 +96,18 @@ public final class Spills {
    * Only this flush can cut the log while its primary leads, and afterwards its result is not used.
    */
   private List<ChangeFileRef> spill(Copy copy, long after, long through) {
-    HistoryLayout layout =
-        new HistoryLayout(agent.image().clusterId(), agent.image().ownerRecord().ownerEpoch());
+    HistoryLayout layout = HistoryUploads.layoutOf(agent.image());
     List<ChangeFileRef> spills = new ArrayList<>();
     for (long from = after; from < through; ) {
       ChangesReply.Chunk chunk =
           CommitScan.run(
               copy, from, through, Map.of(), TRANSFERS_A_FILE * node.settings().transferBytes());
+      if (ChangeFile.hasCapture(chunk.commits())) {
+        chunk = withFeedRecords(layout, copy, from, chunk);
+        spills.addAll(chunk.spills());
+      }
       ChangeFile file = new ChangeFile();
-      file.add(copy.data().id(), chunk.commits());
+      file.add(copy.data().id(), chunk);
       long reached = chunk.through();
       if (!file.isEmpty()) {
         spills.add(uploads.put(layout, file, from, reached));
@@ -109,5 +115,23 @@ public final class Spills {
       from = reached;
     }
     return spills;
+  }
+
+  private ChangesReply.Chunk withFeedRecords(
+      HistoryLayout layout, Copy copy, long after, ChangesReply.Chunk chunk) {
+    Catalog catalog = agent.image().catalog();
+    FeedCapture capture =
+        new FeedCapture(
+            node,
+            uploads,
+            layout,
+            LabelMarks.all(catalog.labels(), catalog.properties()),
+            Map.of());
+    capture.add(copy.data(), after, chunk);
+    ChangesReply.Chunk captured = capture.finish().getFirst();
+    if (captured.through() == after) {
+      throw new CancellationException("a later primary has flushed the partition");
+    }
+    return captured;
   }
 }

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -26,6 +27,8 @@ import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.commit.Committer;
+import keystone.proxy.feed.Origin;
 import keystone.proxy.outliers.FilteredFetch;
 import keystone.proxy.read.ReadView;
 import keystone.proxy.read.Speculation;
@@ -171,6 +174,17 @@ public final class Attempt implements Graph {
       key.markUsed(this, services.directory().latestMillis());
     }
     return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
+  }
+
+  /** What each partition is sent of its changes. */
+  public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
+    return Origin.addTo(
+        Committer.byPartition(changes, snapshot().partitionCount(), lifeline),
+        snapshot().catalog(),
+        caller.author(),
+        inputs.startMillis(),
+        services.loop(),
+        List.of());
   }
 
   /** What its primaries must check beside its writes. */

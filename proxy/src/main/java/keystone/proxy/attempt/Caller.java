@@ -2,12 +2,15 @@ package keystone.proxy.attempt;
 
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
+import keystone.proxy.feed.Author;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
 
 /** Whom an {@link Attempt} acts for: a client's transaction, or the system's own work. */
 public interface Caller {
   Identity identity();
+
+  Author author();
 
   Lifeline lifeline();
 

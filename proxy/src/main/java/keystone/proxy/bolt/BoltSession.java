@@ -222,7 +222,7 @@ final class BoltSession {
       signInWith(hello.extra());
     }
     sender =
-        new TransactionOptions.Client(
+        new TransactionOptions.Client("bolt", 
             client.host(), hello.extra().get("user_agent") instanceof String agent ? agent : "");
     warnings = warnings.with(hello.extra());
     routingTable.greet(database, hello);

@@ -2,9 +2,7 @@ package keystone.proxy.bolt;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
+import keystone.model.DatabaseName;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.TransactionOptions;
@@ -15,10 +13,6 @@ import org.jspecify.annotations.Nullable;
  * transaction already sees every write that was acknowledged before it began.
  */
 public final class Extras {
-  /** The database's name. It is the one that drivers and tools assume. */
-  static final String DATABASE = "neo4j";
-
-  private static final Set<String> ALIASES = Set.of(DATABASE, "keystone", "system");
 
   private Extras() {}
 
@@ -26,13 +20,9 @@ public final class Extras {
   public static String database(Map<String, @Nullable Object> extra) {
 
     if (!(extra.get("db") instanceof String name) || name.isEmpty()) {
-      return DATABASE;
+      return DatabaseName.DEFAULT;
     }
-    if (!ALIASES.contains(name)) {
-      throw new KeystoneException(
-          ErrorCode.DATABASE_NOT_FOUND,
-          "There is no database '" + name + "'. A cluster holds one graph, named " + DATABASE);
-    }
+    DatabaseName.require(name);
     return name;
   }
 

@@ -1,5 +1,6 @@
 package keystone.proxy.core;
 
+import keystone.proxy.feed.ArchiveLinks;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +79,7 @@ public final class ProxyLoop implements Database {
     proxies = new ProxyList(process.hub(), directory, watchdog);
     ManagementServices management =
         new ManagementServices(
-            loop, directory, this::administer, refresher, process.activity(), process.hashers());
+            loop, directory, new ArchiveLinks(loop, network, directory), this::administer, refresher, process.activity(), process.hashers());
     signIns =
         new SignIns(management, watchdog, process.doorkeeper(), process.signIns(), new SignInLog());
     services =

@@ -8,6 +8,7 @@ import keystone.proxy.access.RightsWatch;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Caller;
 import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.feed.Author;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
 import keystone.wire.directory.SessionCommand;
@@ -16,6 +17,7 @@ import keystone.wire.directory.SessionCommand;
 public record ClientContext(
     ManagementServices services,
     Identity identity,
+    Author author,
     Lifeline lifeline,
     RightsWatch rights,
     AdministrativeCalls calls,

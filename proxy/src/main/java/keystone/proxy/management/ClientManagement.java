@@ -32,6 +32,7 @@ import keystone.proxy.schema.CatalogCommit;
 import keystone.proxy.schema.ExpiryChanges;
 import keystone.proxy.schema.SchemaChanges;
 import keystone.proxy.system.Administration;
+import keystone.query.graph.ChangeFeed;
 import keystone.query.graph.Checkpoints;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Footprint;
@@ -161,6 +162,11 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   }
 
   @Override
+  public ChangeFeed feed() {
+    return new ClientFeed(this);
+  }
+
+  @Override
   public Checkpoints checkpoints() {
     return new ClientCheckpoints(this);
   }
@@ -205,7 +211,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         });
   }
 
-  private void edit(List<?> call, Function<CatalogDraft, CatalogEdit> plan) {
+  void edit(List<?> call, Function<CatalogDraft, CatalogEdit> plan) {
     if (!caller.calls().holds()) {
       once(call, () -> commitAtOnce(plan));
       return;

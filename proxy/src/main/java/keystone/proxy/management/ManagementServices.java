@@ -2,6 +2,7 @@ package keystone.proxy.management;
 
 import java.util.function.Supplier;
 import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.feed.ArchiveLinks;
 import keystone.proxy.locate.Refresher;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Workers;
@@ -11,6 +12,7 @@ import keystone.runtime.Loop;
 public record ManagementServices(
     Loop loop,
     DirectoryAccess directory,
+    ArchiveLinks archive,
     Supplier<Administration> administrations,
     Refresher locators,
     Activity activity,

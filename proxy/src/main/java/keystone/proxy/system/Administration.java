@@ -26,6 +26,8 @@ import keystone.proxy.catalog.SettingGuard;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.commit.Committer;
+import keystone.proxy.feed.Author;
+import keystone.proxy.feed.Origin;
 import keystone.proxy.locks.Fences;
 import keystone.proxy.read.ReadView;
 import keystone.proxy.records.Janitor;
@@ -59,6 +61,7 @@ public final class Administration implements Transactor, AutoCloseable {
   private final Lifeline lifeline;
 
   private final SettingGuard guard;
+  private Author author = Author.SYSTEM;
 
   /** Opens reads, all at one version. */
   public interface Reader {
@@ -100,6 +103,11 @@ public final class Administration implements Transactor, AutoCloseable {
     this.watchdog = watchdog;
     this.guard = new SettingGuard(loop, directory);
     this.lifeline = watchdog.watch(0, () -> {});
+  }
+
+  /** Has the change feed show its later commits as a client's. */
+  public void actFor(Author client) {
+    author = client;
   }
 
   /** The catalog, with every change that was acknowledged before this call. */
@@ -298,7 +306,11 @@ public final class Administration implements Transactor, AutoCloseable {
       fences.forEach(fence -> Fences.requireStanding(fence, snapshot.catalog()));
       return byPartition.isEmpty()
           ? snapshot.version()
-          : committer.commit(snapshot, byPartition, lifeline);
+          : committer.commit(
+              snapshot,
+              Origin.addTo(
+                  byPartition, snapshot.catalog(), author, loop.epochMillis(), loop, fences),
+              lifeline);
     });
   }
 
@@ -309,7 +321,7 @@ public final class Administration implements Transactor, AutoCloseable {
       Attempt attempt =
           new Attempt(
               graph,
-              new SystemCaller(lifeline),
+              new SystemCaller(lifeline, author),
               new Inputs(graph),
               snapshot,
               AttemptMode.READ_WRITE,
@@ -325,10 +337,7 @@ public final class Administration implements Transactor, AutoCloseable {
                   CatalogLock.NO_TICKET,
                   ticket != CatalogLock.NO_TICKET)
               .pass(snapshot.catalog(), loop, directory, lifeline);
-          committer.commit(
-              snapshot,
-              Committer.byPartition(changes, snapshot.partitionCount(), lifeline),
-              lifeline);
+          committer.commit(snapshot, attempt.sharesOf(changes), lifeline);
         }
         return result;
       } catch (RetryReason failure) {

@@ -4,13 +4,14 @@ import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Caller;
+import keystone.proxy.feed.Author;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
 
 /** The system's own transactions, which have every right and run no statements. */
-record SystemCaller(Lifeline lifeline, Clearance clearance) implements Caller {
-  SystemCaller(Lifeline lifeline) {
-    this(lifeline, new Clearance());
+record SystemCaller(Lifeline lifeline, Author author, Clearance clearance) implements Caller {
+  SystemCaller(Lifeline lifeline, Author author) {
+    this(lifeline, author, new Clearance());
   }
 
   @Override

@@ -17,6 +17,7 @@ import keystone.proxy.attempt.Inputs;
 import keystone.proxy.attempt.SpeculativeWrite;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.feed.Author;
 import keystone.proxy.locks.LockEscalation;
 import keystone.proxy.management.AdministrativeCalls;
 import keystone.proxy.management.ClientContext;
@@ -81,6 +82,7 @@ final class AttemptSeries {
         new ClientContext(
             services.management(),
             identity,
+            new Author(identity.user(), identity.authenticatedUser(), options.client().protocol(), options.metadata()),
             lifeline,
             new RightsWatch(services.rights(), lifeline, identity, audit),
             new AdministrativeCalls(options.readOnly()),

@@ -88,6 +88,7 @@ final class TransactionCommit {
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     counters.putAll(summary.counters());
     try (Administration administration = client.services().administer()) {
+      administration.actFor(client.author());
       attempts
           .locks()
           .completeDeletes(ticket -> {

@@ -16,9 +16,9 @@ public record TransactionOptions(
     long timeoutMillis,
     Map<String, ? extends @Nullable Object> metadata,
     Client client) {
-  /** Where a client connects from, and what it calls itself. */
-  public record Client(String host, String agent) {
-    public static final Client UNKNOWN = new Client("", "");
+  /** How a client connects and from where, and what it calls itself. */
+  public record Client(String protocol, String host, String agent) {
+    public static final Client UNKNOWN = new Client("", "", "");
     private static final int MAX_AGENT_CHARS = 200;
 
     public Client {

@@ -34,6 +34,10 @@ public interface Management {
     throw KeystoneException.unsupported("Managing teams here");
   }
 
+  default ChangeFeed feed() {
+    throw KeystoneException.unsupported("The change feed here");
+  }
+
   default Checkpoints checkpoints() {
     throw KeystoneException.unsupported("Managing checkpoints here");
   }

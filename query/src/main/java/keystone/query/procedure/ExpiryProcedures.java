@@ -97,13 +97,21 @@ final class ExpiryProcedures {
         catalog.properties().name(time.property()),
         retention == null ? null : duration(retention.seconds()),
         retention == null ? null : retention.unit().label(),
-        expiry == null || expiry.integersBefore() == Expiry.NEVER ? null : expiry.integersBefore(),
-        expiry == null || expiry.secondsBefore() == Expiry.NEVER
-            ? null
-            : dateTime(expiry.cutoff(TimeKind.DATETIME)),
+        expiry == null ? null : integersBefore(expiry),
+        expiry == null ? null : datetimesBefore(expiry),
         retention == null ? null : retention.rules().dropsLateEdges(),
         retention == null ? null : retention.rules().allowsOtherTimes(),
         time.keptKinds().stream().map(TimeKind::plural).toList());
+  }
+
+  static @Nullable Long integersBefore(Expiry expiry) {
+    return expiry.integersBefore() == Expiry.NEVER ? null : expiry.integersBefore();
+  }
+
+  static @Nullable ZonedDateTime datetimesBefore(Expiry expiry) {
+    return expiry.secondsBefore() == Expiry.NEVER
+        ? null
+        : dateTime(expiry.cutoff(TimeKind.DATETIME));
   }
 
   private static ZonedDateTime dateTime(TimePoint time) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -17,10 +18,13 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a procedure for each row. One with no columns passes each row on. */
 public final class ProcedureStep extends StreamingStep {
+  private static final long BATCH_BYTES = 1 << 20;
+
   private final Procedure procedure;
   private final Definition.Body body;
   private final List<Evaluator> arguments;
@@ -55,21 +59,30 @@ public final class ProcedureStep extends StreamingStep {
       for (Column column : columns) {
         values.add(column.value(row));
       }
-      try (Memory.Scope _ = execution.memory().enter()) {
-        Iterator<? extends List<?>> results =
-            body.rows(Call.checked(procedure, execution, values, read)).iterator();
-        while (results.hasNext()) {
-          List<List<?>> some = new ArrayList<>();
-          while (some.size() < Batch.ROWS && results.hasNext()) {
-            some.add(results.next());
-          }
-          if (!next.accept(joined(batch, row, some))) {
-            return false;
-          }
+      try (Memory.Scope _ = execution.memory().enter();
+          Stream<? extends List<?>> results =
+              body.rows(Call.checked(procedure, execution, values, read))) {
+        if (!push(results.iterator(), batch, row, next)) {
+          return false;
         }
       }
     }
     return slots.length > 0 || next.accept(batch);
+  }
+
+  private boolean push(Iterator<? extends List<?>> results, Batch batch, int row, Sink next) {
+    while (results.hasNext()) {
+      List<List<?>> some = new ArrayList<>();
+      long sizeBytes = 0;
+      while (some.size() < Batch.ROWS && sizeBytes < BATCH_BYTES && results.hasNext()) {
+        some.add(results.next());
+        sizeBytes += Footprint.of(some.getLast());
+      }
+      if (!next.accept(joined(batch, row, some))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Batch joined(Batch batch, int row, List<List<?>> results) {

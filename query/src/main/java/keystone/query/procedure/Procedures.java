@@ -19,6 +19,7 @@ public final class Procedures {
             CheckpointProcedures.ALL,
             ExpiryProcedures.ALL,
             FullTextProcedures.ALL,
+            FeedProcedures.ALL,
             IndexProcedures.ALL,
             MetaProcedures.ALL,
             PolicyProcedures.ALL,

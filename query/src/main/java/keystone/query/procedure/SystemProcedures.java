@@ -4,14 +4,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
+import keystone.model.DatabaseName;
 import org.jspecify.annotations.Nullable;
 
 /** What tools ask to learn which server this is, and what it can do. */
 final class SystemProcedures {
   /** The version of Neo4j whose protocol is spoken. Tools choose their features by it. */
   private static final String COMPATIBLE_VERSION = "5.26.0";
-
-  private static final String DATABASE = "neo4j";
 
   static final List<Definition> ALL =
       List.of(
@@ -29,22 +28,24 @@ final class SystemProcedures {
               Access.READ,
               "db.info() (id: STRING OR NULL, name: STRING, creationDate: STRING OR NULL)",
               "The database's name.",
-              _ -> Stream.of(Arrays.<@Nullable Object>asList(null, DATABASE, null))),
+              _ -> Stream.of(Arrays.<@Nullable Object>asList(null, DatabaseName.DEFAULT, null))),
           Definition.of(
               Access.READ_SYSTEM,
               "keystone.databases() (name: STRING, type: STRING, aliases: LIST<STRING>,"
-                  + " access: STRING, currentStatus: STRING, default: BOOLEAN, home: BOOLEAN)",
+                  + " access: STRING, currentStatus: STRING, default: BOOLEAN, home: BOOLEAN,"
+                  + " options: MAP)",
               "What SHOW DATABASES calls.",
-              _ ->
+              call ->
                   Stream.of(
                       List.of(
-                          DATABASE,
+                          DatabaseName.DEFAULT,
                           "standard",
-                          List.of("keystone", "system"),
+                          DatabaseName.ALIASES,
                           "read-write",
                           "online",
                           true,
-                          true))),
+                          true,
+                          FeedProcedures.options(call.catalog())))),
           Definition.of(
               Access.READ,
               "keystone.settings() (name: STRING, value: STRING, isDynamic: BOOLEAN,"

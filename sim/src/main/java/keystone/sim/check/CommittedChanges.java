@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import keystone.model.TransactionId;
-import keystone.store.history.ChangeFile;
 import keystone.wire.Message;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.storage.Prepare;
 
 /**

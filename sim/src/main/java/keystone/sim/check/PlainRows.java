@@ -24,10 +24,7 @@ final class PlainRows {
   record Row(@Nullable VertexId far, PropertyMap properties) {}
 
   void apply(Change change) {
-    Key key =
-        change instanceof Change.EdgeChange edge
-            ? new Key(edge.vertex(), ListTag.of(edge.type(), edge.direction()), edge.edgeId())
-            : new Key(change.vertex(), ListTag.ROW, 0);
+    Key key = keyOf(change);
     switch (change) {
       case Change.PutVertex put -> rows.put(key, new Row(null, put.properties()));
       case Change.PatchVertex patch ->
@@ -41,6 +38,22 @@ final class PlainRows {
       case Change.AttachSegment _ ->
           throw new IllegalArgumentException("the workload makes no import");
     }
+  }
+
+  /** Null if there is no such row. */
+  @Nullable PropertyMap get(Key key) {
+    Row row = rows.get(key);
+    return row == null ? null : row.properties;
+  }
+
+  static Key keyOf(Change change) {
+    return change instanceof Change.EdgeChange edge
+        ? new Key(edge.vertex(), ListTag.of(edge.type(), edge.direction()), edge.edgeId())
+        : keyOf(change.vertex());
+  }
+
+  static Key keyOf(VertexId vertex) {
+    return new Key(vertex, ListTag.ROW, 0);
   }
 
   /** Lays a segment over what is here. Call it on a fiber. */

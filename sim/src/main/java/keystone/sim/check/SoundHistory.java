@@ -21,10 +21,9 @@ import keystone.blob.Urgency;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
+import keystone.sim.workload.FeedFollower;
 import keystone.store.StoreSettings;
-import keystone.store.history.ChangeFile;
 import keystone.store.history.Description;
-import keystone.store.history.Epoch;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
 import keystone.store.history.StoredHistory;
@@ -32,7 +31,10 @@ import keystone.store.job.StoredRows;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.Message;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Epoch;
 import keystone.wire.history.HistoryState;
 
 /**
@@ -83,6 +85,14 @@ public final class SoundHistory {
   public boolean isUpToDate() {
     return state().scheduled().stream().anyMatch(Checkpoint::isReady)
         && state().archive().frontier() >= directory.changedAt();
+  }
+
+  /** Throws unless each stretch of the change feed is what committed. */
+  public void checkFeed(List<FeedFollower.Stretch> stretches) {
+    ClusterImage image = directory.image();
+    stretches.forEach(
+        new SoundFeed(truth.between(0, Long.MAX_VALUE), image.catalog(), image.partitionCount())
+            ::check);
   }
 
   /** Restores a copy of the bucket by way of each checkpoint. The future fails if one is wrong. */

@@ -6,6 +6,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.store.manifest.Manifest;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Framed;
 
 /**
  * The whole database at one version, as objects in the bucket (K3). It is {@link Framed}, with the

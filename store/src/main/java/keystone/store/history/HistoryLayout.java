@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.store.manifest.BucketLayout;
+import keystone.wire.history.ChangeFile;
+import keystone.wire.history.Epoch;
 
 /**
  * Names the objects of a cluster's history. A listing alone tells which are needed for a time, and
@@ -16,7 +18,7 @@ import keystone.store.manifest.BucketLayout;
  *
  * <pre>
  * history/checkpoints/CLUSTER/FIELDS  a {@link Description}
- * history/epochs/CLUSTER/FIELDS       an {@link Epoch}
+ * history/epochs/CLUSTER/FIELDS.SIZE  an {@link Epoch}
  * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
  * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
@@ -30,7 +32,7 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   private static final int CHANGE_FOLDERS = 16;
   private static final Pattern FIELDS =
-      Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z]+");
+      Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z.]+");
 
   /** An object, which is about the versions after one and through another. */
   public record Entry(
@@ -75,8 +77,11 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
     return descriptionFolder() + fields(version, version, timeMillis, nonce);
   }
 
-  public String epoch(Epoch epoch, long nonce) {
-    return epochFolder() + fields(epoch.after(), epoch.through(), epoch.timeMillis(), nonce);
+  public String epoch(Epoch epoch, int sizeBytes, long nonce) {
+    return epochFolder()
+        + fields(epoch.after(), epoch.through(), epoch.timeMillis(), nonce)
+        + "."
+        + sizeBytes;
   }
 
   public String changes(long after, long through, long nonce) {

@@ -20,6 +20,7 @@ import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.manifest.Manifest;
 import keystone.store.partition.Partition;
+import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 
 /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.wire.history.ChangeFileRef;
+import keystone.wire.history.Epoch;
 
 /**
  * A version that the bucket alone can give: a checkpoint, and the epochs from there on (A9).

@@ -21,6 +21,7 @@ import keystone.model.KeystoneException;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout.Entry;
 import keystone.store.manifest.BucketLayout;
+import keystone.wire.history.Epoch;
 
 /** The history that a bucket holds, read with no cluster's help. Call it on a fiber. */
 public final class StoredHistory {

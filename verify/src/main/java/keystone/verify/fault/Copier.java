@@ -31,8 +31,11 @@ public final class Copier implements Proxies.Copies {
   private final Shape shape;
   private final Path folder;
   private final Recorder recorder;
+  private final Runnable write;
 
-  public Copier(LocalCluster source, Shape shape, Path folder, Recorder recorder) {
+  /** The write makes the source's archive move on, which shows that it has all earlier ones. */
+  public Copier(LocalCluster source, Shape shape, Path folder, Recorder recorder, Runnable write) {
+    this.write = write;
     this.source = source;
     this.shape = shape;
     this.folder = folder;
@@ -75,9 +78,10 @@ public final class Copier implements Proxies.Copies {
     }
   }
 
-  private Commands.Result awaitArchive(Instant time) throws IOException, InterruptedException {
+  Commands.Result awaitArchive(Instant time) throws IOException, InterruptedException {
     Commands.Result found;
     do {
+      write.run();
       found = source.run("restore", "--check", "--to-time=latest");
       Matcher point = POINT.matcher(found.output());
       if (point.find() && Instant.parse(point.group(1)).isAfter(time)) {

@@ -18,6 +18,8 @@ final class LeaseStatements {
       """
           .formatted(POSTS, POSTS);
 
+  static final String TOUCH = "MATCH (p:Post# {id: 0}) SET p.id = 0";
+
   static final String EXPIRE = "CALL keystone.expireBefore('LEASE#', 'serial', $before)";
 
   static final String LIST =

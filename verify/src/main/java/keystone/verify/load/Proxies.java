@@ -19,6 +19,8 @@ import keystone.verify.record.Promise;
 import keystone.verify.record.Recorder;
 import org.neo4j.driver.Config;
 import org.neo4j.driver.Driver;
+import org.neo4j.driver.Session;
+import org.neo4j.driver.exceptions.Neo4jException;
 
 /** A driver for each proxy and team. Records all that passes through it. Any thread may call. */
 public final class Proxies implements AutoCloseable {
@@ -62,12 +64,17 @@ public final class Proxies implements AutoCloseable {
     this.recorder = recorder;
   }
 
+  /** One driver for each proxy. */
+  List<Driver> administrators() {
+    return drivers.stream().map(List::getFirst).toList();
+  }
+
   int count() {
     return drivers.size();
   }
 
   /** Declares the keys and creates the hub. These may be repeated, so the driver retries them. */
-  void setUp() {
+  public void setUp() {
     recorder.note("labels and types end in " + suffix);
     Stream.of(
             teams.setUp(),
@@ -141,6 +148,15 @@ public final class Proxies implements AutoCloseable {
     return operation instanceof Operation.Repeat
         ? reply.error().startsWith(Event.Reply.ALREADY_APPLIED)
         : reply.error().isEmpty();
+  }
+
+  /** Commits a write that changes nothing, if it can. An idle cluster archives nothing. */
+  public void nudge() {
+    try (Session session = administrators().getFirst().session()) {
+      session.run(LeaseStatements.TOUCH.replace("#", suffix)).consume();
+    } catch (Neo4jException _) {
+      // Under a fault, the caller tries again.
+    }
   }
 
   /** Ends the wait of every long read. */

@@ -22,6 +22,7 @@ public enum Promise {
   LONG_READ("a long read sees at its end what it saw at its start"),
   COPY("a finished export or backup loads into a new cluster, and can be read there"),
   IMPORT("an import shows whole or not at all, as it said, and leaves no edge without its end"),
+  FEED("the change feed gives every change once and in order, and so a copy of the graph"),
   EXPIRY("edges expire at one cutoff, neither early nor late, however they are read"),
   INDEX("an index answers as a scan does"),
   UNIQUE(

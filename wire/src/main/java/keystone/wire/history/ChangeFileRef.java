@@ -16,6 +16,10 @@ public record ChangeFileRef(
     return Math.max(after, otherAfter) < Math.min(through, otherThrough);
   }
 
+  boolean covers(long version) {
+    return version > after && version <= through;
+  }
+
   public ChangeFileRef within(long otherAfter, long otherThrough) {
     return new ChangeFileRef(
         name,

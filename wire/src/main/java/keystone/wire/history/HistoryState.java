@@ -25,7 +25,11 @@ public record HistoryState(
    * @param frontier the last epoch's end
    * @param header the name of that epoch's header, or nothing
    */
-  public record Archive(long swept, long start, long frontier, String header) {}
+  public record Archive(long swept, long start, long frontier, String header) {
+    public EpochLinks.Link latest() {
+      return new EpochLinks.Link(header, frontier);
+    }
+  }
 
   /**
    * The clusters whose objects this one has taken over, by a restore in place (K8).

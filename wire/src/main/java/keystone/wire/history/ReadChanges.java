@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import keystone.model.TransactionId;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
@@ -13,10 +14,16 @@ import keystone.wire.storage.StorageTags;
  * Asks a node for the transactions that have committed in some of its copies (A1).
  *
  * @param process the one that may answer
+ * @param marks those of the catalog at the last version
  * @param verdicts the commit versions of transactions that an earlier answer listed as pending
  */
 public record ReadChanges(
-    long id, long process, long through, List<Cursor> cursors, Map<TransactionId, Long> verdicts)
+    long id,
+    long process,
+    long through,
+    List<LabelMarks.Mark> marks,
+    List<Cursor> cursors,
+    Map<TransactionId, Long> verdicts)
     implements Message {
   /** A copy, and the version after which its changes are wanted. */
   public record Cursor(int partition, int serial, long after) {
@@ -41,6 +48,7 @@ public record ReadChanges(
         in.readLong(),
         in.readLong(),
         in.readVarLong(),
+        in.readList(LabelMarks.Mark::read),
         in.readList(Cursor::read),
         in.readList(from -> Map.entry(TransactionId.read(from), from.readVarLong())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
@@ -51,6 +59,7 @@ public record ReadChanges(
     out.writeLong(id);
     out.writeLong(process);
     out.writeVarLong(through);
+    out.writeList(marks, LabelMarks.Mark::write);
     out.writeList(cursors, Cursor::write);
     out.writeList(
         verdicts.entrySet(),

@@ -1,6 +1,7 @@
 package keystone.wire.history;
 
 import java.util.List;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
@@ -14,6 +15,7 @@ import keystone.wire.storage.StorageTags;
  * @param process the one that may obey
  * @param ownerEpoch the bucket's, at the epoch's end
  * @param decisions those that were unfinished there
+ * @param marks those of the catalog there
  */
 public record ShardOrder(
     long id,
@@ -22,6 +24,7 @@ public record ShardOrder(
     long after,
     long through,
     Decisions decisions,
+    List<LabelMarks.Mark> marks,
     List<Source> sources)
     implements Message {
   /** A node's process, and the copies to read from it. They were in sync at the epoch's end. */
@@ -71,6 +74,7 @@ public record ShardOrder(
         in.readVarLong(),
         in.readVarLong(),
         Decisions.read(in),
+        in.readList(LabelMarks.Mark::read),
         in.readList(from ->
             new Source(
                 Address.read(from), from.readLong(), from.readList(ReadChanges.Cursor::read))));
@@ -84,6 +88,7 @@ public record ShardOrder(
     out.writeVarLong(after);
     out.writeVarLong(through);
     decisions.write(out);
+    out.writeList(marks, LabelMarks.Mark::write);
     out.writeList(
         sources,
         (source, to) -> {

@@ -49,6 +49,9 @@ public final class StorageTags {
   public static final int REFRESH_DONE = 91;
   public static final int READ_VALUES = 92;
   public static final int VALUES_REPLY = 93;
+  // Between a proxy that serves the change feed and the read address of a node.
+  public static final int READ_ARCHIVE = 124;
+  public static final int ARCHIVE_REPLY = 125;
 
   private StorageTags() {}
 }

@@ -1,4 +1,4 @@
-package keystone.store.history;
+package keystone.wire.history;
 
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -8,10 +8,10 @@ import keystone.model.io.FormatException;
 import keystone.runtime.Checked;
 
 /** An object that is one {@link Checked} frame: a format byte, a format level, and its fields. */
-final class Framed {
+public final class Framed {
   private Framed() {}
 
-  static ByteBuffer encode(int format, int level, Consumer<ByteWriter> fields) {
+  public static ByteBuffer encode(int format, int level, Consumer<ByteWriter> fields) {
     ByteWriter payload = new ByteWriter();
     payload.writeByte(format);
     payload.writeLevel(level);
@@ -21,7 +21,7 @@ final class Framed {
     return frame.buffer();
   }
 
-  static ByteReader open(byte[] object, String name, int newestFormat) {
+  public static ByteReader open(byte[] object, String name, int newestFormat) {
     byte[] payload = Checked.read(new ByteReader(object));
     if (payload == null) {
       throw damaged(name);

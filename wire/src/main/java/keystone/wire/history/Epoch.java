@@ -1,10 +1,9 @@
-package keystone.store.history;
+package keystone.wire.history;
 
 import java.nio.ByteBuffer;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
-import keystone.wire.history.ChangeFileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     start
  * @param catalog that at its end, if it has changed since its beginning
  * @param files in an order in which each partition's versions rise
+ * @param links empty unless the change feed was on before it
  */
 public record Epoch(
     int level,
@@ -27,8 +27,9 @@ public record Epoch(
     long nextId,
     String previous,
     @Nullable Catalog catalog,
-    List<ChangeFileRef> files) {
-  private static final int FORMAT = 1;
+    List<ChangeFileRef> files,
+    EpochLinks links) {
+  private static final int FORMAT = 2;
 
   public static Epoch decode(byte[] object, String name) {
     ByteReader in = Framed.open(object, name, FORMAT);
@@ -40,7 +41,9 @@ public record Epoch(
         in.readVarLong(),
         in.readString(),
         in.readOptional(Catalog::read),
-        in.readList(ChangeFileRef::read));
+        in.readList(ChangeFileRef::read),
+        // Format 1 ends here.
+        in.remaining() == 0 ? EpochLinks.NONE : EpochLinks.read(in));
   }
 
   public ByteBuffer encode() {
@@ -55,6 +58,7 @@ public record Epoch(
           out.writeString(previous);
           out.writeOptional(catalog, Catalog::write);
           out.writeList(files, ChangeFileRef::write);
+          links.write(out);
         });
   }
 }

@@ -1,0 +1,103 @@
+package keystone.node.history;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import keystone.model.TransactionId;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.io.ByteWriter;
+import keystone.node.replica.NodeParts;
+import keystone.store.history.HistoryLayout;
+import keystone.store.partition.Partition;
+import keystone.wire.history.ChangeFile;
+import keystone.wire.history.ChangeFileRef;
+import keystone.wire.history.ChangesReply;
+import keystone.wire.history.FeedRecord;
+
+/**
+ * Adds the change feed's records to chunks of commits (D2). Rows may be far larger than the changes
+ * to them, so it uploads the records that it has no room for. It blocks a fiber of the node's loop.
+ */
+final class FeedCapture {
+  private final NodeParts node;
+  private final HistoryUploads uploads;
+  private final HistoryLayout layout;
+  private final PartitionCapture.Marks marks;
+  private final LocalReads reads;
+  private final List<Output> outputs = new ArrayList<>();
+  private long heldBytes;
+
+  /** One chunk's records so far. */
+  private final class Output {
+    final int partition;
+    final long after;
+    final ChangesReply.Chunk chunk;
+    final List<ChangeFileRef> files;
+    final PartitionCapture capture;
+    ByteWriter held = new ByteWriter();
+
+    Output(Partition data, long after, ChangesReply.Chunk chunk) {
+      this.partition = data.id();
+      this.after = after;
+      this.chunk = chunk;
+      files = new ArrayList<>(chunk.spills());
+      capture = new PartitionCapture(data, node.replicas().count(), marks, reads, this::add);
+    }
+
+    void add(FeedRecord record) {
+      heldBytes -= held.size();
+      record.write(held);
+      heldBytes += held.size();
+      if (heldBytes > (long) Spills.TRANSFERS_A_FILE * node.settings().transferBytes()) {
+        Collections.max(outputs, Comparator.comparingInt(output -> output.held.size())).upload();
+      }
+    }
+
+    void upload() {
+      ChangeFile file = new ChangeFile();
+      file.addFeedRecords(partition, held.toArray());
+      heldBytes -= held.size();
+      held = new ByteWriter();
+      files.add(uploads.put(layout, file, after, chunk.through()));
+    }
+
+    ChangesReply.Chunk result() {
+      return capture.isWhole()
+          ? new ChangesReply.Chunk(
+              chunk.through(), chunk.pending(), files, chunk.commits(), held.toArray())
+          : new ChangesReply.Chunk(after, List.of(), List.of(), new byte[0], new byte[0]);
+    }
+  }
+
+  /** Takes the marks of a catalog that is no older than any of the commits. */
+  FeedCapture(
+      NodeParts node,
+      HistoryUploads uploads,
+      HistoryLayout layout,
+      List<LabelMarks.Mark> marks,
+      Map<TransactionId, Long> verdicts) {
+    this.node = node;
+    this.uploads = uploads;
+    this.layout = layout;
+    this.marks = PartitionCapture.Marks.of(marks);
+    this.reads = new LocalReads(node.store().newReader(), verdicts);
+  }
+
+  /** Takes a copy's changes after a version. */
+  void add(Partition data, long after, ChangesReply.Chunk chunk) {
+    Output output = new Output(data, after, chunk);
+    outputs.add(output);
+    output.capture.start(chunk.commits());
+  }
+
+  /**
+   * The chunks with their records. One that a flush has overtaken is empty, and ends where it
+   * began.
+   */
+  List<ChangesReply.Chunk> finish() {
+    reads.finish();
+    return outputs.stream().map(Output::result).toList();
+  }
+}

@@ -1,0 +1,316 @@
+package keystone.node.history;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.ToIntBiFunction;
+import keystone.model.Direction;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.change.Change;
+import keystone.model.column.VertexColumn;
+import keystone.model.io.ByteWriter;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.store.partition.Partition;
+import keystone.wire.history.FeedKey.Kind;
+import keystone.wire.history.FeedRecord;
+import keystone.wire.history.FeedRecord.EdgePart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the feed's records of one partition's commits (D2). A write need not have read what it
+ * changes, so this reads each row at the version before the commit, and applies what the earlier
+ * transactions of the same version did to it.
+ */
+final class PartitionCapture {
+  private static final int ROWS_A_READ = 256;
+  private static final Projection WHOLE_VERTICES =
+      new Projection(false, false, new int[0], true, false);
+  private static final Projection WHOLE_EDGES =
+      new Projection(false, true, new int[0], true, false);
+
+  private final Partition data;
+  private final int partitionCount;
+  private final Marks marks;
+  private final LocalReads reads;
+  private final Consumer<FeedRecord> sink;
+  private final Map<VertexId, Change> earlierInVersion = new HashMap<>();
+  private long version;
+  private int unfinishedReads;
+
+  /** The label marks that exist, in ascending order, and the labels whose vertices can have one. */
+  record Marks(int[] properties, Set<Integer> carriers) {
+    static Marks of(List<LabelMarks.Mark> all) {
+      return new Marks(
+          all.stream().mapToInt(LabelMarks.Mark::property).toArray(),
+          all.stream().map(LabelMarks.Mark::carrier).collect(toSet()));
+    }
+
+    /** Those that are set, given the value at each position. */
+    PropertyMap among(IntFunction<@Nullable Object> values) {
+      @Nullable Object[] found = new Object[properties.length];
+      for (int at = 0; at < found.length; at++) {
+        found[at] = values.apply(at);
+      }
+      return PropertyMap.EMPTY.patched(new PropertyMap(properties, found));
+    }
+  }
+
+  private interface RowUse {
+    /** Takes the row at a position of what was asked for, or null if there was none. */
+    void accept(int position, @Nullable PropertyMap row);
+  }
+
+  PartitionCapture(
+      Partition data,
+      int partitionCount,
+      Marks marks,
+      LocalReads reads,
+      Consumer<FeedRecord> sink) {
+    this.data = data;
+    this.partitionCount = partitionCount;
+    this.marks = marks;
+    this.reads = reads;
+    this.sink = sink;
+  }
+
+  /** The last records are made as the reads finish. */
+  void start(byte[] commits) {
+    TransactionChanges.forEach(data.id(), commits, reads::pace, this::capture);
+  }
+
+  /** Once the reads have finished, it is false only if a flush has overtaken one. */
+  boolean isWhole() {
+    return unfinishedReads == 0;
+  }
+
+  private void capture(TransactionChanges transaction) {
+    if (transaction.version() != version) {
+      version = transaction.version();
+      earlierInVersion.clear();
+    }
+    sink.accept(new FeedRecord(transaction.key(Kind.ORIGIN, 0), data.id(), transaction.origin()));
+    captureVertices(transaction);
+    captureEdges(transaction);
+    captureEnds(transaction);
+    transaction
+        .rows()
+        .forEach((vertex, change) ->
+            earlierInVersion.merge(vertex, change, TransactionChanges::combine));
+  }
+
+  private void captureVertices(TransactionChanges transaction) {
+    List<VertexId> vertices = List.copyOf(transaction.rows().keySet());
+    readVertices(
+        vertices,
+        WHOLE_VERTICES,
+        (position, before) -> {
+          VertexId vertex = vertices.get(position);
+          PropertyMap after = TransactionChanges.apply(transaction.rows().get(vertex), before);
+          if (!Objects.equals(before, after)) {
+            Kind kind =
+                before == null
+                    ? Kind.VERTEX_CREATED
+                    : after == null ? Kind.VERTEX_DELETED : Kind.VERTEX_UPDATED;
+            sink.accept(
+                FeedRecord.of(
+                    transaction.key(kind, (long) data.id() << Integer.SIZE | position),
+                    data.id(),
+                    new FeedRecord.Vertex(vertex, before, after)::write));
+          }
+        });
+  }
+
+  /** An edge's rows come from its outgoing half. */
+  private void captureEdges(TransactionChanges transaction) {
+    Map<List<Object>, List<Change.EdgeChange>> storedByList = new LinkedHashMap<>();
+    for (Change.EdgeChange half : transaction.halves()) {
+      if (half.direction() != Direction.OUT) {
+        continue;
+      }
+      if (half instanceof Change.AddEdge) {
+        addEdge(transaction, half, null);
+      } else {
+        storedByList
+            .computeIfAbsent(List.of(half.vertex(), half.type()), _ -> new ArrayList<>())
+            .add(half);
+      }
+    }
+    for (List<Change.EdgeChange> list : storedByList.values()) {
+      list.sort(Comparator.comparingLong(Change.EdgeChange::edgeId));
+      for (int from = 0; from < list.size(); from += ROWS_A_READ) {
+        List<Change.EdgeChange> some =
+            list.subList(from, Math.min(list.size(), from + ROWS_A_READ));
+        // An edge that has expired since its transaction read it may have been purged already.
+        readEdges(
+            some,
+            (position, before) ->
+                addEdge(
+                    transaction,
+                    some.get(position),
+                    Objects.requireNonNullElse(before, PropertyMap.EMPTY)));
+      }
+    }
+  }
+
+  /** Each half tells its own vertex's second labels: those before a delete, and otherwise after. */
+  private void captureEnds(TransactionChanges transaction) {
+    List<Change.EdgeChange> halves =
+        transaction.halves().stream()
+            .filter(half -> marks.carriers.contains(half.vertex().label()))
+            .toList();
+    readVertices(
+        halves.stream().map(Change::vertex).toList(),
+        new Projection(false, false, marks.properties, false, false),
+        (position, before) -> {
+          Change.EdgeChange half = halves.get(position);
+          PropertyMap row =
+              half instanceof Change.DeleteEdge
+                  ? before
+                  : TransactionChanges.apply(transaction.rows().get(half.vertex()), before);
+          PropertyMap own =
+              row == null ? PropertyMap.EMPTY : marks.among(at -> row.get(marks.properties[at]));
+          if (own.size() > 0) {
+            addEdgePart(
+                transaction,
+                half,
+                half.direction() == Direction.OUT ? EdgePart.START_MARKS : EdgePart.END_MARKS,
+                own::write);
+          }
+        });
+  }
+
+  private void addEdge(
+      TransactionChanges transaction, Change.EdgeChange half, @Nullable PropertyMap before) {
+    PropertyMap after =
+        switch (half) {
+          case Change.AddEdge added -> added.properties();
+          case Change.ReplaceEdge replaced -> replaced.properties();
+          case Change.DeleteEdge _ -> null;
+        };
+    if (!Objects.equals(before, after)) {
+      addEdgePart(
+          transaction,
+          half,
+          EdgePart.ROWS,
+          new FeedRecord.Edge(half.edgeId(), half.type(), half.vertex(), half.far(), before, after)
+              ::write);
+    }
+  }
+
+  private void addEdgePart(
+      TransactionChanges transaction,
+      Change.EdgeChange half,
+      EdgePart part,
+      Consumer<ByteWriter> body) {
+    Kind kind =
+        switch (half) {
+          case Change.AddEdge _ -> Kind.EDGE_CREATED;
+          case Change.ReplaceEdge _ -> Kind.EDGE_UPDATED;
+          case Change.DeleteEdge _ -> Kind.EDGE_DELETED;
+        };
+    VertexId start = half.direction() == Direction.OUT ? half.vertex() : half.far();
+    sink.accept(
+        FeedRecord.of(
+            transaction.key(kind, part.orderFor(half.edgeId())),
+            start.partition(partitionCount),
+            body));
+  }
+
+  /** Gives each row as the current transaction found it. */
+  private void readVertices(List<VertexId> vertices, Projection projection, RowUse use) {
+    for (int from = 0; from < vertices.size(); from += ROWS_A_READ) {
+      int first = from;
+      List<VertexId> some = vertices.subList(from, Math.min(vertices.size(), from + ROWS_A_READ));
+      List<@Nullable Change> earlier = new ArrayList<>(some.size());
+      some.forEach(vertex -> earlier.add(earlierInVersion.get(vertex)));
+      read(
+          new ReadSpec.Fetch(List.of(), projection),
+          some,
+          some.size(),
+          (rows, row) -> rows.input(row),
+          (position, row) ->
+              use.accept(first + position, TransactionChanges.apply(earlier.get(position), row)));
+    }
+  }
+
+  /**
+   * Takes halves of one list, in the order of their ids. No two commits of a version change one.
+   */
+  private void readEdges(List<Change.EdgeChange> halves, RowUse use) {
+    List<Long> ids = halves.stream().map(Change.EdgeChange::edgeId).toList();
+    List<Filter> filters =
+        List.of(
+            new Filter(Filter.EDGE_ID, Comparison.GREATER_OR_EQUAL, ids.getFirst()),
+            new Filter(Filter.EDGE_ID, Comparison.LESS_OR_EQUAL, ids.getLast()),
+            new Filter(Filter.EDGE_ID, Comparison.IN, ids));
+    Change.EdgeChange any = halves.getFirst();
+    read(
+        new ReadSpec.Expand(
+            true,
+            false,
+            new int[] {any.type()},
+            ReadSpec.ANY_LABEL,
+            filters,
+            null,
+            null,
+            Limit.NONE,
+            WHOLE_EDGES),
+        List.of(any.vertex()),
+        ids.size(),
+        (rows, row) -> Collections.binarySearch(ids, rows.edgeIds().getLong(row)),
+        use);
+  }
+
+  /** Answers each of so many positions once. */
+  private void read(
+      ReadSpec spec,
+      List<VertexId> vertices,
+      int count,
+      ToIntBiFunction<Rows, Integer> positionOf,
+      RowUse use) {
+    BitSet missing = new BitSet();
+    missing.set(0, count);
+    unfinishedReads++;
+    reads.start(
+        new LocalReads.Request(
+            data,
+            version - 1,
+            spec,
+            VertexColumn.of(vertices.toArray(VertexId[]::new)),
+            rows -> {
+              for (int row = 0; row < rows.size(); row++) {
+                int position = positionOf.applyAsInt(rows, row);
+                missing.clear(position);
+                use.accept(position, rowOf(rows, row));
+              }
+            },
+            () -> {
+              missing.stream().forEach(position -> use.accept(position, null));
+              unfinishedReads--;
+            }));
+  }
+
+  private PropertyMap rowOf(Rows rows, int row) {
+    return rows.propertyCount() == 0
+        ? rows.wholeRows().get(row)
+        : marks.among(at -> rows.property(at).get(row));
+  }
+}

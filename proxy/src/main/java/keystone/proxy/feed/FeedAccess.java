@@ -1,0 +1,96 @@
+package keystone.proxy.feed;
+
+import java.util.function.LongConsumer;
+import keystone.directory.client.HistoryClient;
+import keystone.directory.client.NodeAgent;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Feed;
+import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.waiting.Lifeline;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
+
+/**
+ * What a transaction reads the change feed through. Its methods block the fiber.
+ *
+ * @param version the one that the transaction reads
+ * @param checkpoint is run between steps of work. It may wait, or throw
+ * @param charge takes bytes from the transaction's memory, or gives them back if they are negative
+ */
+public record FeedAccess(
+    DirectoryAccess directory,
+    ArchiveLinks links,
+    Lifeline lifeline,
+    long version,
+    Runnable checkpoint,
+    LongConsumer charge) {
+  public String current() {
+    if (version < requireOn().since()) {
+      throw new KeystoneException(
+          ErrorCode.FEED_OFF,
+          "The change feed was turned on after the version that this transaction reads");
+    }
+    return Cursor.after(version, directory.latestImage()).text();
+  }
+
+  public String earliest() {
+    return Cursor.after(earliestIn(look()), directory.latestImage()).text();
+  }
+
+  /** A new cluster decides whether it keeps history once it has chosen its bucket. */
+  public void awaitArchive() {
+    for (HistoryState state = look().state(); !state.isArchiving(); state = look().state()) {
+      if (state.maxKeepSeconds() > 0) {
+        throw noHistory(ErrorCode.ARGUMENT);
+      }
+      lifeline.sleep(NodeAgent.HEARTBEAT_NANOS);
+    }
+  }
+
+  /** Asks the directory, and throws unless the feed has everything after a version. */
+  HistoryReply lookFrom(long after) {
+    HistoryReply now = look();
+    if (after < earliestIn(now)) {
+      throw Cursor.refusal(
+          after < requireOn().since()
+              ? "is from before the change feed was last turned on"
+              : "is older than the history that is kept");
+    }
+    if (after > now.version()) {
+      throw Cursor.refusal("is from a history that a restore has discarded");
+    }
+    return now;
+  }
+
+  /** Afterwards the process's catalog is no older than the reply. */
+  private HistoryReply look() {
+    HistoryReply reply = directory.askHistory(HistoryClient::look, lifeline);
+    directory.awaitSnapshot(lifeline).release();
+    return reply;
+  }
+
+  private long earliestIn(HistoryReply now) {
+    long since = requireOn().since();
+    if (!now.state().isArchiving()) {
+      throw noHistory(ErrorCode.FEED_OFF);
+    }
+    return Math.max(since, now.state().archive().start());
+  }
+
+  private Feed requireOn() {
+    Feed feed = directory.latestCatalog().feed();
+    if (!feed.isOn()) {
+      throw new KeystoneException(
+          ErrorCode.FEED_OFF,
+          "The change feed is off. To turn it on: ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+    }
+    return feed;
+  }
+
+  private static KeystoneException noHistory(ErrorCode code) {
+    return new KeystoneException(
+        code,
+        "The change feed is read from the archive, and the storage nodes keep none. Raise their --history");
+  }
+}

@@ -1,0 +1,169 @@
+package keystone.proxy.feed;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import keystone.model.DatabaseName;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Feed;
+import keystone.model.catalog.WriteScope;
+import keystone.model.change.Change;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.proxy.packstream.PackStreamReader;
+import keystone.proxy.packstream.PackStreamWriter;
+import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a transaction tells the change feed of itself (D1). Every partition that it writes stores a
+ * copy, as the fields in order, so that each shard has one. The metadata is in PackStream.
+ *
+ * @param commitMillis the proxy's time as the prepares left
+ * @param keys the key property of each label that it writes, since a label can get another later
+ * @param imported what an import has closed to other writers
+ */
+public record Origin(
+    Feed.Mode mode,
+    Author author,
+    long startMillis,
+    long commitMillis,
+    Map<Integer, Integer> keys,
+    @Nullable WriteScope imported) {
+  private static final int MAX_METADATA_BYTES = 16 << 10;
+
+  /**
+   * Has each share that users can see ask for its events, if the feed is on.
+   *
+   * @param catalog that of the snapshot, whose fence version the commit names
+   * @param fences those of an import, and otherwise none
+   */
+  public static SortedMap<Integer, List<Change>> addTo(
+      SortedMap<Integer, List<Change>> shares,
+      Catalog catalog,
+      Author author,
+      long startMillis,
+      Loop loop,
+      List<Catalog.Fence> fences) {
+    if (!catalog.feed().isOn()) {
+      return shares;
+    }
+    byte[] origin =
+        new Origin(
+                catalog.feed().mode(),
+                author,
+                startMillis,
+                loop.epochMillis(),
+                keysOf(shares.values(), catalog),
+                fences.isEmpty() ? null : scopeOf(fences))
+            .encode();
+    SortedMap<Integer, List<Change>> captured = new TreeMap<>(shares);
+    captured.replaceAll((_, share) -> {
+      if (share.stream().allMatch(Origin::isInternal)) {
+        return share;
+      }
+      List<Change> longer = new ArrayList<>(share.size() + 1);
+      longer.add(new Change.Capture(share.getFirst().vertex(), origin));
+      longer.addAll(share);
+      return longer;
+    });
+    return captured;
+  }
+
+  static Origin decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new Origin(
+        in.readEnum(Feed.Mode.values()),
+        new Author(
+            in.readString(),
+            in.readString(),
+            in.readString(),
+            new PackStreamReader(Unpooled.wrappedBuffer(in.readBytes())).readMap()),
+        in.readLong(),
+        in.readLong(),
+        in.readList(from -> Map.entry(from.readVarInt(), from.readVarInt())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        in.readOptional(WriteScope::read));
+  }
+
+  /** As Neo4j lays it out. */
+  Map<String, @Nullable Object> metadata(TransactionId id) {
+    Map<String, @Nullable Object> map = new LinkedHashMap<>();
+    map.put("executingUser", author.user());
+    map.put("authenticatedUser", author.authenticatedUser());
+    map.put("captureMode", mode.name());
+    map.put("databaseName", DatabaseName.DEFAULT);
+    map.put("serverId", Long.toString(id.session()));
+    map.put("connectionType", author.protocol());
+    map.put("connectionClient", null);
+    map.put("connectionServer", null);
+    map.put("txStartTime", Instant.ofEpochMilli(startMillis).atZone(ZoneOffset.UTC));
+    map.put("txCommitTime", Instant.ofEpochMilli(commitMillis).atZone(ZoneOffset.UTC));
+    map.put("txMetadata", author.metadata());
+    return map;
+  }
+
+  private byte[] encode() {
+    ByteBuf metadata = Unpooled.buffer(Long.BYTES);
+    new PackStreamWriter(metadata).writeValue(author.metadata());
+    if (metadata.readableBytes() > MAX_METADATA_BYTES) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "While the change feed is on, a write's metadata may take at most %d KiB. Nothing was applied"
+              .formatted(MAX_METADATA_BYTES >> 10));
+    }
+    ByteWriter out = new ByteWriter();
+    out.writeEnum(mode);
+    out.writeString(author.user());
+    out.writeString(author.authenticatedUser());
+    out.writeString(author.protocol());
+    out.writeBytes(ByteBufUtil.getBytes(metadata));
+    out.writeLong(startMillis);
+    out.writeLong(commitMillis);
+    out.writeList(
+        keys.entrySet(),
+        (key, to) -> {
+          to.writeVarInt(key.getKey());
+          to.writeVarInt(key.getValue());
+        });
+    out.writeOptional(imported, WriteScope::write);
+    return out.toArray();
+  }
+
+  private static boolean isInternal(Change change) {
+    return change.vertex().label() >= Catalog.FIRST_INTERNAL_LABEL
+        && !(change instanceof Change.AttachSegment);
+  }
+
+  private static Map<Integer, Integer> keysOf(Collection<List<Change>> shares, Catalog catalog) {
+    Map<Integer, Integer> keys = new TreeMap<>();
+    for (List<Change> share : shares) {
+      share.forEach(change -> keys.computeIfAbsent(change.vertex().label(), catalog::keyProperty));
+    }
+    keys.values().removeIf(property -> property == Catalog.UNKNOWN);
+    return keys;
+  }
+
+  private static WriteScope scopeOf(List<Catalog.Fence> fences) {
+    return new WriteScope(
+        fences.stream().flatMap(fence -> Arrays.stream(fence.labels()).boxed()).collect(toSet()),
+        fences.stream().flatMap(fence -> Arrays.stream(fence.types()).boxed()).collect(toSet()),
+        false);
+  }
+}

@@ -1,0 +1,65 @@
+package keystone.proxy.management;
+
+import java.util.List;
+import java.util.stream.Stream;
+import keystone.model.access.Action;
+import keystone.model.catalog.Feed;
+import keystone.proxy.admission.TransactionMeter;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.feed.FeedAccess;
+import keystone.proxy.feed.FeedEvents;
+import keystone.query.graph.ChangeEvent;
+import keystone.query.graph.ChangeFeed;
+import keystone.wire.directory.SessionCommand;
+
+/** A client's calls about the change feed. */
+record ClientFeed(ClientManagement client) implements ChangeFeed {
+  @Override
+  public void setMode(Feed.Mode mode) {
+    client
+        .caller()
+        .clearance()
+        .require(Action.ALL_DBMS_PRIVILEGES, "turn the change feed on or off");
+    client.edit(
+        List.of("setFeed", mode),
+        _ -> {
+          if (mode != Feed.Mode.OFF) {
+            access().awaitArchive();
+          }
+          return new CatalogEdit(
+              new SessionCommand.SetFeed(mode), "set the change feed to " + mode);
+        });
+  }
+
+  @Override
+  public String current() {
+    return access().current();
+  }
+
+  @Override
+  public String earliest() {
+    return access().earliest();
+  }
+
+  @Override
+  public Stream<ChangeEvent> after(String cursor, Shard shard) {
+    // Most of its time is a wait for the archive, for which it needs no place.
+    if (client.caller().lifeline().meter() instanceof TransactionMeter meter) {
+      meter.stop();
+      meter.excuseStep();
+    }
+    return FeedEvents.after(cursor, shard, access(), client.caller().clearance()::visibility);
+  }
+
+  private FeedAccess access() {
+    Attempt attempt = client.attempt();
+    return new FeedAccess(
+        client.services().directory(),
+        client.services().archive(),
+        client.caller().lifeline(),
+        attempt.snapshot().version(),
+        attempt::checkpoint,
+        attempt::charge);
+  }
+}

@@ -1,0 +1,193 @@
+package keystone.sim.check;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import keystone.model.Direction;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.change.Change;
+import keystone.model.value.ElementIds;
+import keystone.sim.workload.FeedFollower;
+import keystone.wire.history.ChangeFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What followers of the change feed read is exactly what committed, in order, with the rows that a
+ * plain model has before and after each transaction (D1 to D5).
+ */
+final class SoundFeed {
+  private final Catalog catalog;
+  private final int partitions;
+  private final PlainRows rows = new PlainRows();
+  private final List<Expected> all = new ArrayList<>();
+
+  private record Expected(
+      long version,
+      String transaction,
+      int partition,
+      Map<String, ? extends @Nullable Object> event) {}
+
+  /** Takes every part that has committed, in order. */
+  SoundFeed(List<ChangeFile.Part> parts, Catalog catalog, int partitions) {
+    this.catalog = catalog;
+    this.partitions = partitions;
+    parts.stream()
+        .collect(groupingBy(ChangeFile.Part::id, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .forEach(this::apply);
+  }
+
+  void check(FeedFollower.Stretch stretch) {
+    Map<String, List<Expected>> expected =
+        all.stream()
+            .filter(each ->
+                each.version > stretch.after
+                    && each.partition >= stretch.shard * partitions / stretch.shards
+                    && each.partition < (stretch.shard + 1) * partitions / stretch.shards)
+            .collect(groupingBy(Expected::transaction, LinkedHashMap::new, Collectors.toList()));
+    Iterator<FeedFollower.Row> found = stretch.rows.iterator();
+    FeedFollower.Row previous = null;
+    for (List<Expected> transaction : expected.values()) {
+      Set<Object> left =
+          transaction.stream().map(Expected::event).collect(Collectors.toCollection(HashSet::new));
+      while (!left.isEmpty() && found.hasNext()) {
+        FeedFollower.Row row = found.next();
+        if (!row.transaction().equals(transaction.getFirst().transaction)
+            || !left.remove(row.event())) {
+          throw new AssertionError("the change feed gave " + row + " in place of " + transaction);
+        }
+        requireNumbered(previous, row);
+        previous = row;
+      }
+      if (!left.isEmpty() && transaction.getFirst().version <= stretch.through) {
+        throw new AssertionError("the change feed ended before " + transaction);
+      }
+    }
+    if (found.hasNext()) {
+      throw new AssertionError("nothing committed " + found.next());
+    }
+  }
+
+  private static void requireNumbered(FeedFollower.@Nullable Row previous, FeedFollower.Row row) {
+    if (previous != null
+        && (previous.transaction().equals(row.transaction())
+            ? previous.txId() != row.txId() || previous.seq() >= row.seq()
+            : previous.txId() >= row.txId())) {
+      throw new AssertionError("the change feed numbered " + row + " after " + previous);
+    }
+  }
+
+  private void apply(List<ChangeFile.Part> parts) {
+    List<Change> changes =
+        parts.stream()
+            .flatMap(part -> part.changes().stream())
+            .filter(change -> change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL)
+            .toList();
+    Map<PlainRows.Key, @Nullable PropertyMap> before = new HashMap<>();
+    Map<PlainRows.Key, Change> elements = new LinkedHashMap<>();
+    for (Change change : changes) {
+      Stream.of(PlainRows.keyOf(change), PlainRows.keyOf(change.vertex()))
+          .forEach(key -> before.put(key, rows.get(key)));
+      if (!(change instanceof Change.EdgeChange half && half.direction() == Direction.IN)) {
+        elements.put(PlainRows.keyOf(change), change);
+      }
+    }
+    changes.forEach(rows::apply);
+    ChangeFile.Part any = parts.getFirst();
+    elements.forEach((key, change) -> {
+      if (!Objects.equals(state(change, before.get(key)), state(change, rows.get(key)))) {
+        all.add(
+            new Expected(
+                any.version(),
+                any.version() + "-" + any.id().session() + "-" + any.id().sequence(),
+                change.vertex().partition(partitions),
+                event(change, before::get)));
+      }
+    });
+  }
+
+  private Map<String, @Nullable Object> event(
+      Change change, Function<PlainRows.Key, @Nullable PropertyMap> earlier) {
+    PropertyMap before = earlier.apply(PlainRows.keyOf(change));
+    PropertyMap after = rows.get(PlainRows.keyOf(change));
+    Map<String, @Nullable Object> states = new HashMap<>();
+    states.put("before", state(change, before));
+    states.put("after", state(change, after));
+    Map<String, @Nullable Object> event = new HashMap<>();
+    event.put("state", states);
+    event.put("operation", before == null ? "c" : after == null ? "d" : "u");
+    if (change instanceof Change.EdgeChange edge) {
+      Function<PlainRows.Key, @Nullable PropertyMap> ends = after == null ? earlier : rows::get;
+      event.putAll(
+          Map.of(
+              "eventType",
+              "r",
+              "elementId",
+              ElementIds.ofEdge(edge.edgeId()),
+              "type",
+              catalog.types().name(edge.type()),
+              "keys",
+              List.of()));
+      event.put("start", node(edge.vertex(), ends.apply(PlainRows.keyOf(edge.vertex()))));
+      event.put("end", node(edge.far(), ends.apply(PlainRows.keyOf(edge.far()))));
+    } else {
+      event.put("eventType", "n");
+      event.putAll(node(change.vertex(), before == null ? after : before));
+    }
+    return event;
+  }
+
+  private Map<String, Object> node(VertexId vertex, @Nullable PropertyMap row) {
+    return Map.of(
+        "elementId",
+        ElementIds.of(vertex),
+        "labels",
+        LabelMarks.labelsOf(vertex.label(), requireNonNull(row), catalog),
+        "keys",
+        key(vertex).isEmpty()
+            ? Map.of()
+            : Map.of(catalog.labels().name(vertex.label()), List.of(key(vertex))));
+  }
+
+  private Map<String, Object> key(VertexId vertex) {
+    int property = catalog.keyProperty(vertex.label());
+    return property == Catalog.UNKNOWN
+        ? Map.of()
+        : Map.of(catalog.properties().name(property), vertex.keyValue());
+  }
+
+  private @Nullable Object state(Change change, @Nullable PropertyMap row) {
+    if (row == null) {
+      return null;
+    }
+    Map<String, @Nullable Object> properties = new HashMap<>();
+    for (int at = 0; at < row.size(); at++) {
+      properties.put(catalog.properties().name(row.keyAt(at)), row.valueAt(at));
+    }
+    properties.keySet().removeIf(LabelMarks::isHidden);
+    if (change instanceof Change.EdgeChange) {
+      return Map.of("properties", properties);
+    }
+    properties.putAll(key(change.vertex()));
+    return Map.of(
+        "properties",
+        properties,
+        "labels",
+        LabelMarks.labelsOf(change.vertex().label(), row, catalog));
+  }
+}

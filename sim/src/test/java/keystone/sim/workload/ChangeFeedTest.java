@@ -1,0 +1,298 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import keystone.blob.BlobException;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.node.replica.HistorySettings;
+import keystone.node.replica.NodeSettings;
+import keystone.proxy.access.Identity;
+import keystone.proxy.transaction.TransactionOptions;
+import keystone.sim.cluster.Machine;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The change feed as users turn it on and read it. */
+final class ChangeFeedTest {
+  private static final String ALTER = "ALTER DATABASE neo4j SET OPTION txLogEnrichment ";
+  private static final String KINDS = "collect(event.eventType + event.operation)";
+
+  private final CalmCluster cluster =
+      new CalmCluster(
+          4,
+          NodeSettings.tiny()
+              .with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2))));
+  private Identity user = Identity.ANONYMOUS;
+  private String from = "";
+
+  @BeforeEach
+  void turnOn() {
+    run("CREATE CONSTRAINT a FOR (a:A) REQUIRE a.id IS KEY");
+    run("CREATE (:A {id: 1, x: 1, y: [1, 2]})-[:E {at: 1}]->(:A:Flagged {id: 2})");
+    run(ALTER + "'FULL'");
+    from = one("CALL db.cdc.current()");
+  }
+
+  @Test
+  void aBlindWriteShowsWholeRowsAndItsTransaction() {
+    with(Map.of("app", Map.of("name", "loader")), "MATCH (a:A {id: 1}) SET a.x = 2");
+
+    assertThat(
+            events(
+                "[]",
+                """
+                event = {eventType: 'n', operation: 'u', elementId: 'v:1:1', labels: ['A'], keys: {A: [{id: 1}]},
+                  state: {before: {labels: ['A'], properties: {id: 1, x: 1, y: [1, 2]}},
+                          after: {labels: ['A'], properties: {id: 1, x: 2, y: [1, 2]}}}},
+                seq, metadata.txMetadata.app.name, metadata.captureMode, metadata.txStartTime <= metadata.txCommitTime\
+                """))
+        .isEqualTo("[true, 0, loader, FULL, true]");
+  }
+
+  @Test
+  void earlierRowsIncludeCommitsThatTheirNodeHasNotHeardOf() {
+    cluster.losesOutcomes = true;
+    for (int x = 2; x <= 21; x++) {
+      run("MATCH (a:A {id: 1}) SET a.x = " + x);
+      cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(
+            events(
+                "[]", "event.state.after.properties.x - event.state.before.properties.x, count(*)"))
+        .isEqualTo("[1, 20]");
+  }
+
+  @Test
+  void aDeletedEdgeShowsItsPropertiesAndBothEnds() {
+    run("MATCH (a:A {id: 2}) DETACH DELETE a");
+
+    assertThat(events("[]", KINDS)).isEqualTo("[[rd, nd]]");
+    assertThat(
+            events(
+                "[{select: 'r'}]",
+                "event.type, event.state.before.properties, event.start.keys, event.end.labels"))
+        .isEqualTo("[E, {at=1}, {A=[{id=1}]}, [A, Flagged]]");
+  }
+
+  @Test
+  void onlyNetChangesGiveEvents() {
+    run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.x IS UNIQUE");
+    run("MATCH (a:A {id: 1})-[e]->() SET a.x = 1, e.at = 1");
+    with(Map.of("idempotencyKey", "k"), "CREATE (a:A {id: 3})-[:E]->(a) WITH a DETACH DELETE a");
+    assertThat(events("[]", "event")).isEmpty();
+
+    run("MATCH (a:A {id: 1}) DETACH DELETE a CREATE (:A {id: 1, z: 1})");
+    assertThat(events("[]", KINDS)).isEqualTo("[[nu, rd]]");
+  }
+
+  @Test
+  void diffShowsOnlyWhatAnUpdateChangedAndKeepsCursors() {
+    run(ALTER + "'diff'");
+    run("MATCH (a:A {id: 1}) SET a.x = 2, a.z = 3, a:Flagged");
+
+    assertThat(events("[]", "metadata.captureMode, event.state.before, event.state.after"))
+        .isEqualTo(
+            "[DIFF, {labels=[], properties={x=1}}, {labels=[Flagged], properties={x=2, z=3}}]");
+    assertThat(run("SHOW DATABASES YIELD options")).isEqualTo("[{txLogEnrichment=DIFF}]");
+  }
+
+  @Test
+  void selectorsPassWhatMatchesAllOfAnyOne() {
+    run("MATCH (a:A {id: 1}) SET a.x = 2, a:Flagged");
+    with(Map.of("job", 7L), "MATCH (a:A {id: 2}) CREATE (:B {x: 1, z: 1})-[:F]->(a)");
+    run("MATCH ()-[e:E]->() DELETE e");
+
+    Map.ofEntries(
+            Map.entry("{select: 'e'}", "nu, nc, rc, rd"),
+            Map.entry("{select: 'e', operation: 'c'}", "nc, rc"),
+            Map.entry("{select: 'e', changesTo: ['x']}", "nu, nc"),
+            Map.entry("{select: 'n', changesTo: ['x', 'z']}", "nc"),
+            Map.entry("{select: 'n', changesTo: ['y']}", ""),
+            Map.entry("{select: 'n', labels: ['Flagged', 'A']}", "nu"),
+            Map.entry("{select: 'n', key: {id: 1.0}}, {select: 'r', type: 'E'}", "nu, rd"),
+            Map.entry("{select: 'n', elementId: 'v:1:1'}", "nu"),
+            Map.entry(
+                "{select: 'r', start: {labels: ['B']}, end: {select: 'n', key: {id: 2}}}", "rc"),
+            Map.entry("{select: 'r', start: {labels: ['Flagged']}}", "rd"),
+            Map.entry("{select: 'r', key: {id: 1}}", ""),
+            Map.entry("{select: 'e', txMetadata: {job: 7}}", "nc, rc"),
+            Map.entry("{select: 'e', executingUser: 'ann'}", ""))
+        .forEach((selectors, kinds) ->
+            assertThat(events("[" + selectors + "]", KINDS))
+                .as(selectors)
+                .isEqualTo("[[" + kinds + "]]"));
+  }
+
+  @Test
+  void badInputIsRefusedByName() {
+    for (String selectors :
+        List.of(
+            "{}",
+            "1",
+            "{select: 'x'}",
+            "{select: 'n', type: 'E'}",
+            "{select: 'n', labels: 'A'}",
+            "{select: 'e', operation: 'x'}",
+            "{select: 'r', end: {operation: 'c'}}")) {
+      assertRefused(
+          "CALL db.cdc.query('', [" + selectors + "])", ErrorCode.ARGUMENT, ErrorCode.TYPE);
+    }
+    for (String cursor : List.of("nonsense", "?", from.substring(0, from.length() - 2))) {
+      assertRefused("CALL db.cdc.query('" + cursor + "')", ErrorCode.INVALID_CURSOR);
+    }
+    assertRefused("CALL keystone.changes('', [], 2, 2)", ErrorCode.ARGUMENT);
+    assertRefused("CALL keystone.changes('', [], 0, 5)", ErrorCode.ARGUMENT);
+    assertRefused(ALTER + "'ALL'", ErrorCode.ARGUMENT);
+    assertRefused("ALTER DATABASE neo4j SET OPTION other 'OFF'", ErrorCode.ARGUMENT);
+    assertRefused(
+        "ALTER DATABASE other REMOVE OPTION txLogEnrichment", ErrorCode.DATABASE_NOT_FOUND);
+    assertRefused("ALTER DATABASE neo4j SET ACCESS READ ONLY", ErrorCode.UNSUPPORTED);
+    assertThatThrownBy(() -> with(Map.of("note", "x".repeat(20_000)), "CREATE (:B)"))
+        .hasMessageContaining("16 KiB");
+    assertThat(events("[]", "event")).isEmpty();
+  }
+
+  @Test
+  void aCursorIsRefusedAcrossAGapOrPastTheHistory() {
+    run("ALTER DATABASE neo4j REMOVE OPTION txLogEnrichment");
+    assertRefused("CALL db.cdc.current()", ErrorCode.FEED_OFF);
+    run(ALTER + "'FULL'");
+    assertThatThrownBy(() -> events("[]", "id")).hasMessageContaining("last turned on");
+
+    from = one("CALL db.cdc.earliest()");
+    run("CREATE (:B)");
+    cluster.simulation.runFor(Duration.ofSeconds(195));
+    assertThatThrownBy(() -> events("[]", "id")).hasMessageContaining("older than the history");
+
+    run("CREATE (:C)");
+    from = one("CALL db.cdc.earliest()");
+    assertThat(events("[]", "event.labels")).isEqualTo("[[C]]");
+  }
+
+  @Test
+  void aClusterWithoutHistoryRefusesToTurnItOn() {
+    CalmCluster bare =
+        new CalmCluster(
+            1, NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), Duration.ZERO)));
+
+    assertThatThrownBy(() -> bare.run(0, ALTER + "'FULL'")).hasMessageContaining("--history");
+  }
+
+  @Test
+  void aConsumerStartsFromACheckpoint() {
+    run("CREATE (:B)");
+    run("CALL keystone.checkpoint('start')");
+    run("CREATE (:C)");
+    from = with(Map.of("asOf", "start"), "CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+
+    assertThat(events("[]", "event.labels")).isEqualTo("[[C]]");
+  }
+
+  @Test
+  void shardsShareOutTheEventsOfALargeDeleteAndOutliveARestart() {
+    run("MATCH (a:A {id: 2}) UNWIND range(1, 60) AS i CREATE (a)-[:F {i: i}]->(:B {i: i})");
+    run("MATCH (b:B) DETACH DELETE b");
+    cluster.cluster.storage().forEach(Machine::losePower);
+    cluster.cluster.storage().forEach(Machine::start);
+
+    String sums = "count(*), sum(event.state.before.properties.i)";
+    assertThat(events("[{select: 'e', operation: 'd'}]", sums + ", max(seq)"))
+        .isEqualTo("[120, 3660, 119]");
+    assertThat(
+            run(
+                "UNWIND range(0, 2) AS shard CALL keystone.changes('%s', [{select: 'e', operation: 'd'}], shard, 3) YIELD event, transaction, last RETURN %s, count(DISTINCT transaction), sum(toInteger(last))"
+                    .formatted(from, sums)))
+        .isEqualTo("[120, 3660, 1, 3]");
+  }
+
+  @Test
+  void anEventKeepsTheKeyThatItsLabelHadThen() {
+    run("MATCH (a:A) DETACH DELETE a");
+    run("DROP CONSTRAINT a");
+    run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.number IS KEY");
+    run("CREATE (:A {number: 1})");
+
+    assertThat(events("[{select: 'n', elementId: 'v:1:1'}]", "event.keys.A"))
+        .isEqualTo("[[{id=1}]][[{number=1}]]");
+  }
+
+  @Test
+  void anExpiryIsOneEventForThoseWhoAsk() {
+    run("CREATE (:B)");
+    run("CALL keystone.expireBefore('E', 'at', 5)");
+    run("CREATE (:B)");
+
+    assertThat(events("[]", KINDS)).isEqualTo("[[nc, nc]]");
+    assertThat(
+            events(
+                "[{select: 'e'}, {select: 'expiry', type: 'E'}]",
+                "event.eventType, event.integersBefore"))
+        .isEqualTo("[n, null][expiry, 5][n, null]");
+  }
+
+  @Test
+  void aUserSeesOnlyWhatItsRightsAllowToday() {
+    run("CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
+    user = cluster.identityOf("root");
+    List.of(
+            "CREATE USER ann SET PASSWORD 'a long password' CHANGE NOT REQUIRED",
+            "CREATE ROLE some",
+            "GRANT ROLE some TO ann",
+            "GRANT ACCESS ON DATABASE neo4j TO some",
+            "GRANT MATCH {*} ON GRAPH neo4j ELEMENTS A, E TO some",
+            "DENY TRAVERSE ON GRAPH neo4j NODES Flagged TO some",
+            "DENY READ {secret, id} ON GRAPH neo4j TO some",
+            "MATCH (a:A {id: 1}) SET a.secret = 1",
+            "MATCH (a:A {id: 1}), (hidden:A {id: 2}) CREATE (a)-[:E {at: 2, secret: 1}]->(a), (a)-[:E]->(hidden), (a)-[:F]->(a), (a)-[:E]->(:B)",
+            "MATCH (a:A {id: 1}) SET a:Flagged, a.x = 5")
+        .forEach(this::run);
+    user = cluster.identityOf("ann");
+
+    assertThat(
+            events(
+                "[]",
+                "event.operation, coalesce(event.state.after, event.state.before).properties, metadata.executingUser"))
+        .isEqualTo("[c, {at=2}, root][d, {x=1, y=[1, 2]}, root]");
+    assertThat(events("[]", "event")).doesNotContain("v:1:1", "id=1");
+    assertThat(
+            events("[{select: 'e', changesTo: ['secret']}, {select: 'n', key: {id: 1}}]", "event"))
+        .isEmpty();
+    assertRefused(ALTER + "'OFF'", ErrorCode.FORBIDDEN);
+  }
+
+  private String events(String selectors, String result) {
+    return run(
+        "CALL db.cdc.query('%s', %s) YIELD id, seq, metadata, event RETURN %s"
+            .formatted(from, selectors, result));
+  }
+
+  private void assertRefused(String statement, ErrorCode... codes) {
+    assertThatThrownBy(() -> run(statement), "%s", statement)
+        .extracting(failure -> ((KeystoneException) BlobException.unwrap(failure)).code())
+        .isIn(List.of(codes));
+  }
+
+  private String one(String statement) {
+    String row = run(statement);
+    return row.substring(1, row.length() - 1);
+  }
+
+  private String run(String statement) {
+    return with(Map.of(), statement);
+  }
+
+  private String with(Map<String, Object> metadata, String statement) {
+    return cluster.await(
+        cluster.start(
+            0,
+            user,
+            new TransactionOptions(false, TransactionOptions.DEFAULT_TIMEOUT, metadata),
+            transaction -> CalmCluster.autoCommit(transaction, statement, Map.of())));
+  }
+}

@@ -1,0 +1,71 @@
+package keystone.wire.history;
+
+import keystone.model.TransactionId;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * A place in the change feed, which is in the order of these fields (D3).
+ *
+ * @param order tells a transaction's records of one kind apart
+ */
+public record FeedKey(long version, TransactionId transaction, Kind kind, long order)
+    implements Comparable<FeedKey> {
+  /** Stands for the directory's own changes, which follow the commits of their version. */
+  private static final TransactionId LAST = new TransactionId(Long.MAX_VALUE, 0);
+
+  /** In an order in which a consumer can apply them. The ordinals are stored. */
+  public enum Kind {
+    ORIGIN,
+    VERTEX_CREATED,
+    EDGE_CREATED,
+    VERTEX_UPDATED,
+    EDGE_UPDATED,
+    EDGE_DELETED,
+    VERTEX_DELETED,
+    EXPIRY,
+    END
+  }
+
+  /** Follows everything of a version. */
+  public static FeedKey endOf(long version) {
+    return new FeedKey(version, LAST, Kind.END, 0);
+  }
+
+  public static FeedKey ofExpiry(long version, int type) {
+    return new FeedKey(version, LAST, Kind.EXPIRY, type);
+  }
+
+  /** The first of its transaction. */
+  public FeedKey origin() {
+    return new FeedKey(version, transaction, Kind.ORIGIN, 0);
+  }
+
+  /** The latest version that has nothing after this place. */
+  public long passedVersion() {
+    return kind == Kind.END ? version : version - 1;
+  }
+
+  @Override
+  public int compareTo(FeedKey other) {
+    if (version != other.version) {
+      return Long.compare(version, other.version);
+    }
+    if (!transaction.equals(other.transaction)) {
+      return transaction.compareTo(other.transaction);
+    }
+    return kind != other.kind ? kind.compareTo(other.kind) : Long.compare(order, other.order);
+  }
+
+  public static FeedKey read(ByteReader in) {
+    return new FeedKey(
+        in.readVarLong(), TransactionId.read(in), in.readEnum(Kind.values()), in.readVarLong());
+  }
+
+  public void write(ByteWriter out) {
+    out.writeVarLong(version);
+    transaction.write(out);
+    out.writeEnum(kind);
+    out.writeVarLong(order);
+  }
+}

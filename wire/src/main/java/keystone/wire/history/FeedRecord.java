@@ -1,0 +1,99 @@
+package keystone.wire.history;
+
+import java.util.function.Consumer;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one partition knows of an event (D2). It is stored as its fields in order.
+ *
+ * @param partition that of the vertex, or of the edge's start, which decides the event's shard
+ * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, or the label marks of an
+ *     edge's end
+ */
+public record FeedRecord(FeedKey key, int partition, byte[] body) {
+  /** The records of one edge's event, in their order. An end with no second label has none. */
+  public enum EdgePart {
+    START_MARKS,
+    END_MARKS,
+    ROWS;
+
+    private static final EdgePart[] ALL = values();
+
+    public long orderFor(long edgeId) {
+      return edgeId * ALL.length + ordinal();
+    }
+
+    /** The key of this part, given that of any part of the same event. */
+    public FeedKey beside(FeedKey key) {
+      return new FeedKey(
+          key.version(),
+          key.transaction(),
+          key.kind(),
+          orderFor(Math.floorDiv(key.order(), ALL.length)));
+    }
+  }
+
+  /** A vertex's row on each side of a transaction, or null where it does not exist. */
+  public record Vertex(VertexId id, @Nullable PropertyMap before, @Nullable PropertyMap after) {
+    public static Vertex read(ByteReader in) {
+      return new Vertex(
+          VertexId.read(in),
+          in.readOptional(PropertyMap::read),
+          in.readOptional(PropertyMap::read));
+    }
+
+    public void write(ByteWriter out) {
+      id.write(out);
+      out.writeOptional(before, PropertyMap::write);
+      out.writeOptional(after, PropertyMap::write);
+    }
+  }
+
+  /** The same for an edge. */
+  public record Edge(
+      long id,
+      int type,
+      VertexId start,
+      VertexId end,
+      @Nullable PropertyMap before,
+      @Nullable PropertyMap after) {
+    public static Edge read(ByteReader in) {
+      return new Edge(
+          in.readVarLong(),
+          in.readVarInt(),
+          VertexId.read(in),
+          VertexId.read(in),
+          in.readOptional(PropertyMap::read),
+          in.readOptional(PropertyMap::read));
+    }
+
+    public void write(ByteWriter out) {
+      out.writeVarLong(id);
+      out.writeVarInt(type);
+      start.write(out);
+      end.write(out);
+      out.writeOptional(before, PropertyMap::write);
+      out.writeOptional(after, PropertyMap::write);
+    }
+  }
+
+  public static FeedRecord of(FeedKey key, int partition, Consumer<ByteWriter> body) {
+    ByteWriter out = new ByteWriter();
+    body.accept(out);
+    return new FeedRecord(key, partition, out.toArray());
+  }
+
+  static FeedRecord read(ByteReader in) {
+    return new FeedRecord(FeedKey.read(in), in.readVarInt(), in.readBytes());
+  }
+
+  public void write(ByteWriter out) {
+    key.write(out);
+    out.writeVarInt(partition);
+    out.writeBytes(body);
+  }
+}
