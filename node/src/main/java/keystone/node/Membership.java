@@ -6,16 +6,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.directory.client.NodeAgent;
+import keystone.model.io.ByteWriter;
 import keystone.node.backup.Joiners;
 import keystone.node.log.PartitionLog;
+import keystone.node.log.RecordKind;
+import keystone.node.log.Records;
 import keystone.node.primary.Primaries;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
+import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
+import keystone.wire.history.RebuiltCopy;
 
 /**
  * Does what the directory's placements say: takes and leaves office (P4), drops copies (P6), and
@@ -65,6 +70,32 @@ final class Membership {
     if (++ticks % REPORT_EVERY_TICKS == 0) {
       orphaned.stream().forEach(partition -> report(agent.image().placement(partition)));
     }
+  }
+
+  /** Its one record is of a term that has yet to begin, so that no old log can seem to match it. */
+  void take(Peer from, RebuiltCopy rebuilt) {
+    int partition = rebuilt.partition();
+    if (rebuilt.process() != node.replicas().process()
+        || !orphaned.get(partition)
+        || agent.image().placement(partition).epoch() != rebuilt.epoch()) {
+      from.send(new RebuiltCopy.Reply(rebuilt.id(), null));
+      return;
+    }
+    ByteWriter body = new ByteWriter();
+    body.setLevel(node.loop().level().number());
+    body.writeRaw(rebuilt.manifest(), 0, rebuilt.manifest().length);
+    ByteWriter record = new ByteWriter();
+    Records.write(record, rebuilt.epoch() + 1, RecordKind.MANIFEST, body);
+    PartitionLog log = new PartitionLog();
+    log.append(record.array(), 0, record.size());
+    Replica replica = node.replicas().get(partition);
+    replica.adopt(replica.newCopy(log.sealedThrough(1, 0, 1)));
+    CopyId id = new CopyId(agent.node(), agent.incarnation(), replica.serial());
+    node.wal()
+        .whenDurable(() ->
+            from.send(
+                new RebuiltCopy.Reply(
+                    rebuilt.id(), new RebuiltCopy.Taken(partition, rebuilt.epoch(), id))));
   }
 
   private void follow(Placement placement) {
@@ -143,7 +174,9 @@ final class Membership {
 
   private void report(Placement placement) {
     Replica replica = node.replicas().get(placement.partition());
-    Copy copy = replica.copy();
+    Copy held = replica.copy();
+    // A rebuilt copy that has not been reinstated vouches for nothing (Q4).
+    Copy copy = held != null && held.log().lastTerm() <= placement.epoch() ? held : null;
     CopyId id = new CopyId(agent.node(), agent.incarnation(), replica.serial());
     List<PartitionRequest> reports = new ArrayList<>();
     if (copy != null && isInherited(placement)) {

@@ -6,15 +6,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.bulk.BulkException;
+import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
 import keystone.model.KeystoneException;
@@ -85,8 +83,9 @@ final class Adoption {
    * Saves an upload that would be in vain. The directory has the last word.
    *
    * @param source such as "the backup"
+   * @return the cluster's number of partitions
    */
-  static void requireFit(ClusterSession session, String source, int level, int partitions) {
+  static int requireFit(ClusterSession session, String source, int level, int partitions) {
     int active = session.level();
     if (level > active) {
       throw new BulkException(
@@ -94,14 +93,15 @@ final class Adoption {
               .formatted(source, level, active));
     }
     int found = session.call(Administration::partitionCount);
-    if (found != partitions) {
+    if (found % partitions != 0) {
       throw new BulkException(
-          "%s has %d partitions, and the cluster %d. Make a cluster with --partitions %d."
+          "%s has %d partitions, and the cluster %d. Make a cluster with --partitions %d, or a multiple of that."
               .formatted(source, partitions, found, partitions));
     }
     if (session.call(Administration::catalog).hasNames()) {
       throw new BulkException("the cluster has been written to. Restore into a new one.");
     }
+    return found;
   }
 
   /** Starts the names of what is uploaded for a partition. */
@@ -109,22 +109,8 @@ final class Adoption {
     return layout.uploadPrefix(uploading.session(), partition, nonce);
   }
 
-  /**
-   * The segments under new names, which this adds to the map, for the objects that are to be
-   * copied.
-   */
-  List<List<SegmentRef>> rename(
-      List<List<SegmentRef>> segments, Predicate<String> isCopied, Map<String, String> names) {
-    return IntStream.range(0, segments.size())
-        .mapToObj(partition ->
-            segments.get(partition).stream()
-                .map(ref ->
-                    ref.renamed(old ->
-                        isCopied.test(old)
-                            ? names.computeIfAbsent(old, _ -> prefix(partition) + names.size())
-                            : old))
-                .toList())
-        .toList();
+  Staging staging(Progress progress) {
+    return new Staging(blobs, layout, progress);
   }
 
   /** Takes each partition's segments, oldest first. */
@@ -177,7 +163,7 @@ final class Adoption {
         .toList();
   }
 
-  private static SegmentRef withKeptFiles(SegmentRef segment, Catalog catalog) {
+  static SegmentRef withKeptFiles(SegmentRef segment, Catalog catalog) {
     return segment.withIndexFiles(
         segment.indexFiles().stream()
             .filter(file -> !file.isInline() && catalog.index(file.indexId()) != null)

@@ -11,11 +11,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import keystone.blob.BlobException;
+import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
@@ -108,7 +110,11 @@ record Copies(BackupFolder folder) {
     }
   }
 
-  private static byte[] piece(BlobStore blobs, String name, long offset, long sizeBytes) {
+  static Optional<BlobInfo> find(BlobStore blobs, String name) {
+    return await(blobs.list(name)).stream().filter(object -> object.name().equals(name)).findAny();
+  }
+
+  static byte[] piece(BlobStore blobs, String name, long offset, long sizeBytes) {
     return await(blobs.get(name, offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset), PATIENT));
   }
 

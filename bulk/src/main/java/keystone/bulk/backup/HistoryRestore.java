@@ -1,31 +1,21 @@
 package keystone.bulk.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.bulk.BulkException;
+import keystone.bulk.Fibers;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
-import keystone.model.KeystoneException;
-import keystone.model.io.FormatException;
 import keystone.proxy.system.Administration;
-import keystone.runtime.Fiber;
-import keystone.store.StoreSettings;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
@@ -34,22 +24,17 @@ import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.history.HistoryCommand;
-import keystone.wire.netty.NettyLoop;
 
 /**
  * Loads a point of a bucket's history into a new cluster, by a {@link Replay} and an {@link
  * Adoption} (A9, K8). Its methods block.
  */
 public final class HistoryRestore implements AutoCloseable {
-  /** For each thread's cache. It holds several times as much in changes. */
-  private static final long MEMORY_BYTES = 16 << 20;
-
-  private static final int MAX_THREADS = 16;
 
   private final BlobStore source;
   private final PointChoice choice;
   private final Progress progress;
-  private final List<NettyLoop> loops;
+  private final RestoreLoops loops = new RestoreLoops();
 
   /** Stops another cluster from changing the bucket, and returns once it has (B5). */
   public interface Takeover {
@@ -65,11 +50,6 @@ public final class HistoryRestore implements AutoCloseable {
     this.source = source;
     this.choice = choice;
     this.progress = progress;
-    long fit = Runtime.getRuntime().maxMemory() / (32 * MEMORY_BYTES);
-    int threads =
-        Math.clamp(Math.min(fit, Runtime.getRuntime().availableProcessors()), 1, MAX_THREADS);
-    loops =
-        IntStream.range(0, threads).mapToObj(number -> new NettyLoop("replay-" + number)).toList();
   }
 
   /** The point that would be restored. It needs no cluster. */
@@ -83,28 +63,19 @@ public final class HistoryRestore implements AutoCloseable {
     long own = session.call(Administration::clusterId);
     RestorePoint point = find(own);
     Adoption adoption = begin(session, target, point, now, ignoreItsTime);
-    List<List<SegmentRef>> replayed = replay(point, new Joined(source, target, own), adoption);
-    Map<String, String> newNames = new HashMap<>();
+    BlobStore both = new Joined(source, target, own);
+    List<List<SegmentRef>> replayed = replay(point, both, adoption);
+    Staging staging = adoption.staging(progress);
+    int count = session.call(Administration::partitionCount);
     List<List<SegmentRef>> segments =
-        adoption.rename(replayed, name -> !BucketLayout.isOfCluster(name, own), newNames);
-    List<Map.Entry<String, Long>> objects =
-        new Manifest(0, replayed.stream().flatMap(List::stream).toList())
-            .objectSizes().entrySet().stream()
-                .filter(object -> newNames.containsKey(object.getKey()))
-                .toList();
-    new Workers(Copies.WORKERS, progress)
-        .forEach(
-            "Copying",
-            objects.size(),
-            (_, at) -> {
-              String name = objects.get(at).getKey();
-              Copies.transfer(
-                  source,
-                  name,
-                  objects.get(at).getValue(),
-                  target,
-                  requireNonNull(newNames.get(name)));
-            });
+        count > replayed.size()
+            ? loops.split(replayed, count, point.catalog(), both, staging)
+            : staging.copy(
+                replayed,
+                name -> BucketLayout.isOfCluster(name, own) ? null : name,
+                "Copying",
+                (name, sizeBytes, newName) ->
+                    Copies.transfer(source, name, sizeBytes, target, newName));
     adoption.publish(point.catalog().withoutCommonValues(), point.nextId(), segments);
     return point;
   }
@@ -114,6 +85,12 @@ public final class HistoryRestore implements AutoCloseable {
       ClusterSession session, Takeover takeover, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
     RestorePoint first = find(own);
+    int partitions = first.checkpoint().manifests().size();
+    if (session.call(Administration::partitionCount) != partitions) {
+      throw new BulkException(
+          "a restore in place keeps the history's partitions. Make a cluster with --partitions %d."
+              .formatted(partitions));
+    }
     Adoption adoption = begin(session, source, first, now, ignoreItsTime);
     long origin = first.layout().clusterId();
     List<Long> family =
@@ -139,7 +116,7 @@ public final class HistoryRestore implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.forEach(NettyLoop::close);
+    loops.close();
   }
 
   private static void inherit(ClusterSession session, List<Long> clusters) {
@@ -172,24 +149,16 @@ public final class HistoryRestore implements AutoCloseable {
             Replay.run(
                 point,
                 blobs,
-                loops,
-                StoreSettings.withMemory(MEMORY_BYTES),
+                loops.all(),
+                RestoreLoops.SETTINGS,
+                _ -> true,
                 adoption::prefix,
                 share -> progress.update("Replaying", share)));
     return Adoption.segmentsOf(manifests, point.catalog());
   }
 
   private <T> T onFiber(Supplier<T> work) {
-    try {
-      return Fiber.submit(loops.getFirst(), work).join();
-    } catch (CompletionException e) {
-      throw switch (BlobException.unwrap(e)) {
-        case BulkException refusal -> refusal;
-        case BlobException _, FormatException _, KeystoneException _ ->
-            new BulkException(BlobException.unwrap(e).getMessage() + ".", e);
-        default -> e;
-      };
-    }
+    return Fibers.call(loops.all().getFirst(), work);
   }
 
   /** Writes to the new cluster's bucket, and reads from whichever has the object. */

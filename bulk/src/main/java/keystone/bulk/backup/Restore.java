@@ -3,11 +3,13 @@ package keystone.bulk.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import keystone.blob.BlobStore;
+import keystone.blob.schedule.BlobScheduler;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
@@ -25,7 +27,7 @@ public final class Restore {
   private final BackupFile backup;
   private final Copies copies;
   private final List<Copy> all;
-  private final Workers workers;
+  private final Progress progress;
 
   /** Reads the description of a backup, or of a folder's latest. */
   public Restore(Path path, Progress progress) throws IOException {
@@ -35,7 +37,7 @@ public final class Restore {
     // A later backup may have replaced a copy that was corrupt when this one took it.
     Map<String, Copy> mended = backup.vetted() ? Map.of() : Series.read(copies.folder()).vetted();
     all = backup.copies().stream().map(copy -> mended.getOrDefault(copy.name(), copy)).toList();
-    workers = new Workers(Copies.WORKERS, progress);
+    this.progress = progress;
   }
 
   /** Reads every byte of the backup, and throws unless it is whole and holds a graph. */
@@ -44,7 +46,8 @@ public final class Restore {
       throw new BulkException(
           file + " holds no vertex and no edge. If the graph had any, this is not its backup.");
     }
-    workers.forEach("Checking", all.size(), (_, at) -> copies.requireWhole(all.get(at), _ -> {}));
+    new Workers(Copies.WORKERS, progress)
+        .forEach("Checking", all.size(), (_, at) -> copies.requireWhole(all.get(at), _ -> {}));
     return backup.summary(file, 0);
   }
 
@@ -52,22 +55,34 @@ public final class Restore {
       ClusterSession session, BlobStore blobs, Instant now, boolean ignoreBackupTime) {
 
     PinnedGraph graph = backup.graph();
-    Adoption.requireFit(session, "the backup", backup.level(), graph.manifests().size());
+    int count =
+        Adoption.requireFit(session, "the backup", backup.level(), graph.manifests().size());
     Adoption adoption = new Adoption(session, blobs, now, ignoreBackupTime ? now : backup.taken());
-    Map<String, String> newNames = new HashMap<>();
+    Map<String, Copy> byName = all.stream().collect(Collectors.toMap(Copy::name, copy -> copy));
+    LongAdder uploadedBytes = new LongAdder();
+    Staging staging = adoption.staging(progress);
     List<List<SegmentRef>> segments =
-        adoption.rename(
-            Adoption.segmentsOf(graph.manifests(), graph.catalog()), _ -> true, newNames);
-    List<Copy> needed = all.stream().filter(copy -> newNames.containsKey(copy.name())).toList();
-    workers.forEach(
-        "Uploading",
-        needed.size(),
-        (_, at) -> {
-          Copy copy = needed.get(at);
-          copies.upload(copy, blobs, Objects.requireNonNull(newNames.get(copy.name())));
-        });
+        staging.copy(
+            Adoption.segmentsOf(graph.manifests(), graph.catalog()),
+            name -> name + " " + Objects.requireNonNull(byName.get(name)).checksum(),
+            "Uploading",
+            (name, sizeBytes, newName) -> {
+              copies.upload(Objects.requireNonNull(byName.get(name)), blobs, newName);
+              uploadedBytes.add(sizeBytes);
+            });
+    if (count > segments.size()) {
+      try (RestoreLoops loops = new RestoreLoops()) {
+        segments =
+            loops.split(
+                segments,
+                count,
+                graph.catalog(),
+                new BlobScheduler(blobs, loops.all().getFirst()),
+                staging);
+      }
+    }
     adoption.publish(catalog(), graph.nextId(), segments);
-    return backup.summary(file, needed.stream().mapToLong(Copy::sizeBytes).sum());
+    return backup.summary(file, uploadedBytes.sum());
   }
 
   /** An earlier release's common value may be a user's text, which erasure could not reach. */

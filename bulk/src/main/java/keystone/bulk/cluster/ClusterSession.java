@@ -100,7 +100,7 @@ public final class ClusterSession implements AutoCloseable {
   }
 
   /** The loop of that network. */
-  Loop loop() {
+  public Loop loop() {
     return loop;
   }
 

@@ -82,8 +82,14 @@ public final class CommandLease implements LeaseHolder {
 
   /** Throws unless the cluster's bucket has every object of these attachments (B7, B8). */
   public static void confirm(ClusterSession session, BlobStore blobs, List<Change> attachments) {
-    List<SegmentRef> segments =
-        attachments.stream().map(change -> SegmentRef.of((Change.AttachSegment) change)).toList();
+    confirmSegments(
+        session,
+        blobs,
+        attachments.stream().map(change -> SegmentRef.of((Change.AttachSegment) change)).toList());
+  }
+
+  public static void confirmSegments(
+      ClusterSession session, BlobStore blobs, List<SegmentRef> segments) {
     if (!segments.isEmpty()) {
       run(session, blobs, List.copyOf(new Manifest(0, segments).objectSizes().keySet()));
     }

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
       MaintainCommand.class,
       AdminCommands.Finalize.class,
       EraseCommand.class,
+      RebuildCommand.class,
       TakeBucketCommand.class
     })
 public final class AdminCommands {

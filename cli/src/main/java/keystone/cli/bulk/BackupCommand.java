@@ -1,16 +1,22 @@
 package keystone.cli.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.blob.s3.S3BlobStore;
+import keystone.blob.s3.S3Settings;
 import keystone.blob.schedule.BlobScheduler;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.Backup;
 import keystone.bulk.backup.BackupSummary;
+import keystone.bulk.backup.BucketBackup;
 import keystone.bulk.backup.RestoreClock;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.cli.BadFlags;
@@ -19,6 +25,7 @@ import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
 import keystone.cli.role.BlobOptions;
 import keystone.wire.netty.NettyLoop;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,11 +45,12 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--to",
-      required = true,
       paramLabel = "FOLDER",
       description =
           "A new folder, or one of this cluster's backups: only what they lack is copied.")
-  private Path folder;
+  private @Nullable Path folder;
+
+  @Mixin private BucketFlags bucket;
 
   // Bounds the folder's size; the saving was not measured. Off because it deletes backups. Turn it
   // on for backups that run on a timer. See journal/backup.md.
@@ -60,6 +68,57 @@ public final class BackupCommand implements Callable<Integer> {
     if (keep < 1) {
       throw new BadFlags("--keep must be at least 1");
     }
+    S3Settings target = bucket.target(blob.settings(cluster.blobEndpoints()), folder != null);
+    return target != null ? toBucket(target) : toFolder(requireNonNull(folder));
+  }
+
+  private int toBucket(S3Settings settings) throws IOException {
+    ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
+    BucketBackup.Result result;
+    Path scratch = Files.createTempDirectory("keystone-backup");
+    try (progress;
+        NettyLoop loop = new NettyLoop("blobs");
+        BlobStore source = S3BlobStore.open(blob.settings(cluster.blobEndpoints()), loop);
+        BlobStore target = S3BlobStore.open(settings, loop);
+        ClusterSession session = new ClusterSession(cluster.directory())) {
+      result =
+          new BucketBackup(
+                  session,
+                  new BlobScheduler(source, loop),
+                  new BlobScheduler(target, loop),
+                  scratch,
+                  progress)
+              .run(bucket.name(), bucket.share(), keep);
+    } catch (BulkException e) {
+      throw new CommandFailure(
+          e.getMessage() + "\nWhat has been copied stays for the next run.", e);
+    } finally {
+      try (Stream<Path> left = Files.walk(scratch)) {
+        for (Path each : left.toList().reversed()) {
+          Files.delete(each);
+        }
+      }
+    }
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            Locale.ROOT,
+            "%s version %d (%s, of which %s copied) as '%s' in %s.%n",
+            result.missing() == 0
+                ? "Backed up"
+                : "Other workers have "
+                    + result.missing()
+                    + " objects to go. Did this one's share of",
+            result.version(),
+            Units.formatBytes(result.sizeBytes()),
+            Units.formatBytes(result.copiedBytes()),
+            result.checkpoint(),
+            progress.elapsed());
+    return 0;
+  }
+
+  private int toFolder(Path path) throws IOException {
     ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
     BackupSummary taken;
     try (progress;
@@ -67,7 +126,7 @@ public final class BackupCommand implements Callable<Integer> {
         BlobStore s3 = S3BlobStore.open(blob.settings(cluster.blobEndpoints()), loop);
         ClusterSession session = new ClusterSession(cluster.directory())) {
       Instant now = RestoreClock.forBackup(Instant.now(), session);
-      taken = Backup.run(session, new BlobScheduler(s3, loop), folder, keep, now, progress);
+      taken = Backup.run(session, new BlobScheduler(s3, loop), path, keep, now, progress);
     } catch (BulkException e) {
       throw new CommandFailure(e.getMessage() + "\nNo backup was made.", e);
     }

@@ -110,11 +110,6 @@ final class HistoryFlags {
   }
 
   S3Settings source(S3Settings target) {
-    return BadFlags.checking(() ->
-        new S3Settings(
-            Objects.requireNonNullElse(endpoints, target.endpoints()),
-            Objects.requireNonNullElse(bucket, target.bucket()),
-            target.region(),
-            target.credentials()));
+    return BucketFlags.elsewhere(target, endpoints, bucket);
   }
 }

@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description =
-        "Load a backup, or a time in the bucket's history, into a new cluster of as many partitions.",
+        "Load a backup, or a time in the bucket's history, into a new cluster of as many partitions, or a multiple.",
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class RestoreCommand implements Callable<Integer> {

@@ -54,6 +54,7 @@ final class CopyReports {
     final Map<Integer, PartitionRequest.ReportCopy> byNode = new TreeMap<>();
     final Map<Integer, List<LogPosition>> runsByNode = new TreeMap<>();
     long lastArrivalNanos;
+    boolean allOld;
 
     Reports(long epoch) {
       this.epoch = epoch;
@@ -98,6 +99,15 @@ final class CopyReports {
     if (reports.byNode.put(named.node(), report) == null) {
       reports.lastArrivalNanos = loop.nowNanos();
     }
+  }
+
+  /** The partitions that no folder can bring back (Q1). */
+  List<Integer> lost() {
+    return byPartition.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().allOld && state.isCurrent(entry.getKey(), entry.getValue().epoch))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   void check() {
@@ -153,6 +163,7 @@ final class CopyReports {
       withCopy += folder != Folder.OLD && report.hasCopy() ? 1 : 0;
       whole += folder == Folder.WHOLE && report.hasCopy() ? 1 : 0;
     }
+    reports.allOld = usable.size() == placement.inSync().size() && kept == 0;
     boolean waited = loop.nowNanos() - reports.lastArrivalNanos >= STRAGGLER_NANOS;
     if (usable.size() < placement.inSync().size() && !(withCopy >= 2 && waited && whole > 0)) {
       if (waited && usable.size() >= 2) {
@@ -161,7 +172,9 @@ final class CopyReports {
       return false;
     }
     if (kept == 0) {
-      warn(placement, "stays down, since each of its nodes has an old, empty or damaged folder");
+      warn(
+          placement,
+          "stays down, since each of its nodes has an old, empty or damaged folder. If no better one can be found, run 'keystone admin rebuild'");
       return false;
     }
     PartitionRequest.ReportCopy highest = Collections.max(usable, BY_LOG_END);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -24,11 +25,18 @@ final class HistoryService {
   private final Rounds rounds;
   private final Deltas deltas;
   private final ClusterClock clock;
+  private final Supplier<List<Integer>> lostPartitions;
   private long frontier;
   private long upToDateAtNanos;
 
   HistoryService(
-      Loop loop, DirectoryState state, Rounds rounds, Deltas deltas, ClusterClock clock) {
+      Loop loop,
+      DirectoryState state,
+      Rounds rounds,
+      Deltas deltas,
+      ClusterClock clock,
+      Supplier<List<Integer>> lostPartitions) {
+    this.lostPartitions = lostPartitions;
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
@@ -88,7 +96,8 @@ final class HistoryService {
         state.history().state(),
         state.history().catalogOf(request.catalogOf()),
         routes ? deltas.since(request.imageVersion()) : Deltas.NONE,
-        routes ? state.sessions().decisions() : NO_DECISIONS);
+        routes ? state.sessions().decisions() : NO_DECISIONS,
+        routes ? lostPartitions.get() : List.of());
   }
 
   /**

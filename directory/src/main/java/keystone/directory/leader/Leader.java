@@ -103,7 +103,7 @@ public final class Leader implements Receiver {
     LogNotes logNotes = new LogNotes(loop, state, rounds);
     ticks = new TickService(loop, state, rounds, deltas, logNotes, clock, position);
     nodes = new NodeService(loop, state, rounds, deltas, logNotes, ticks, balancer, detector);
-    checkpoints = new HistoryService(loop, state, rounds, deltas, clock);
+    checkpoints = new HistoryService(loop, state, rounds, deltas, clock, nodes::lostPartitions);
     retentions = new Retentions(loop, state, rounds, clock);
     retentions.hear(retentionAges);
     stalledJobs = new StalledJobs(loop, state, balancer);

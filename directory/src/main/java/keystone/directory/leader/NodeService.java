@@ -300,4 +300,8 @@ final class NodeService {
     expired.check();
     indexBuilds.check();
   }
+
+  List<Integer> lostPartitions() {
+    return reports.lost();
+  }
 }

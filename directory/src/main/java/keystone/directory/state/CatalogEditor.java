@@ -48,6 +48,7 @@ final class CatalogEditor {
   private Feed feed;
   private Accounts accounts;
   private boolean addedRule;
+  private boolean concernsAll;
 
   CatalogEditor(Catalog old, long version) {
     this.old = old;
@@ -80,9 +81,11 @@ final class CatalogEditor {
             || locks.outdatesWriters()
             || !TimeProperties.stricterTypes(old, times.result()).isEmpty()
             || !keys.equals(old.keys())
-            || !feed.equals(old.feed())
             || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion(), old.fenceHistory());
+    if (concernsAll || !feed.equals(old.feed())) {
+      return stamped(version, version, FenceHistory.NONE);
+    }
     if (edited.equals(old)) {
       return old;
     }
@@ -194,6 +197,10 @@ final class CatalogEditor {
 
   void removeKey(int label) {
     keys.removeIf(key -> key.label() == label);
+  }
+
+  void outdateAllWriters() {
+    concernsAll = true;
   }
 
   void setFeed(Feed.Mode mode) {

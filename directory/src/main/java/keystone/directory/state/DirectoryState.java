@@ -9,6 +9,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Feed;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
@@ -33,6 +34,8 @@ import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.UploadBarrier;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.RebuiltCopy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -247,7 +250,7 @@ public final class DirectoryState {
       case Command.Change(PartitionRequest request) -> change(request);
       case Command.TakeOffice(long office) -> offices.begin(office, version);
       case Command.Found found -> found(found);
-      case Command.ChangeHistory change -> history.apply(change, version, ownerRecord.ownerEpoch());
+      case Command.ChangeHistory change -> changeHistory(change);
       case Command.RaiseLevel(int next) -> raiseLevel(next);
       case Command.Maintain maintain -> nodes.maintain(maintain.zone(), version);
       case Command.KeyIds(long secret) -> edit(editor -> editor.keyIds(secret));
@@ -316,6 +319,39 @@ public final class DirectoryState {
       case Command.IndexProgress(int index, int percent) ->
           edit(editor -> editor.raiseProgress(index, percent));
     }
+  }
+
+  private void changeHistory(Command.ChangeHistory change) {
+    switch (change.command()) {
+      case HistoryCommand.OutdateWrites() -> edit(CatalogEditor::outdateAllWriters);
+      case HistoryCommand.Reinstate rebuilt -> {
+        if (!rebuilt.copies().stream().allMatch(this::mayReinstate)) {
+          return;
+        }
+        reinstate(rebuilt);
+      }
+      default -> {}
+    }
+    history.apply(change, version, ownerRecord.ownerEpoch());
+  }
+
+  private boolean mayReinstate(RebuiltCopy.Taken taken) {
+    return isCurrent(taken.partition(), taken.epoch())
+        && nodes.all().get(taken.copy().node()).runs(taken.copy());
+  }
+
+  /** Whatever is derived from the rows that have gone back in time is made again (Q5). */
+  private void reinstate(HistoryCommand.Reinstate rebuilt) {
+    rebuilt
+        .copies()
+        .forEach(taken -> placements.recover(taken.partition(), List.of(taken.copy()), version));
+    edit(editor -> {
+      editor.outdateAllWriters();
+      editor.uniques().rebuildAll(rebuilt.formerUniques(), () -> ++lastIndexId);
+      editor.setFeed(Feed.Mode.OFF);
+      editor.setFeed(catalog.feed().mode());
+    });
+    catalog.indexes().forEach(index -> outliers.add(version, Listing.unlisted(index.id())));
   }
 
   private void found(Command.Found found) {

@@ -25,11 +25,9 @@ final class FenceScope {
     this.next = next;
   }
 
-  /** The history that follows one edit. A change of the feed concerns every write (D1). */
+  /** The history that follows one edit. */
   static FenceHistory after(Catalog old, Catalog next) {
-    return old.feed().equals(next.feed())
-        ? old.fenceHistory().with(new FenceScope(old, next).rise())
-        : FenceHistory.NONE;
+    return old.fenceHistory().with(new FenceScope(old, next).rise());
   }
 
   private FenceHistory.Rise rise() {

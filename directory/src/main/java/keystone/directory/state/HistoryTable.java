@@ -99,7 +99,8 @@ public final class HistoryTable {
         }
       }
       case HistoryCommand.Release() -> release(version);
-      case HistoryCommand.Pass() -> {}
+      case HistoryCommand.Reinstate _ -> restartArchive(change, version, ownerEpoch);
+      case HistoryCommand.Pass(), HistoryCommand.OutdateWrites() -> {}
     }
     publish();
   }
@@ -117,6 +118,16 @@ public final class HistoryTable {
           new HistoryState.Archive(
               archive.start() == 0 ? version : archive.swept(), version, version, "");
     }
+  }
+
+  /** It skips the versions of the loss, so that no restore can pass through them (Q5). */
+  private void restartArchive(Command.ChangeHistory change, long version, int ownerEpoch) {
+    archive = new HistoryState.Archive(archive.swept(), archive.start(), version, "");
+    HistoryCommand next = new HistoryCommand.Schedule(version - 1, maxKeepSeconds, true);
+    apply(
+        new Command.ChangeHistory(next, change.timeMillis(), change.membersSeconds()),
+        version,
+        ownerEpoch);
   }
 
   private void forget(HistoryCommand.Forget forget, long version) {

@@ -3,10 +3,14 @@ package keystone.directory.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -143,6 +147,22 @@ final class Uniques {
   /** For a session that has ended. */
   void releaseAll(long session) {
     all.replaceAll(unique -> unique.worker() == session ? released(unique) : unique);
+  }
+
+  /** Drops every entry that there is, or may have come back, and builds the constraints anew. */
+  void rebuildAll(List<Unique> former, IntSupplier newIds) {
+    all.clear();
+    Set<Integer> entryLabels = new HashSet<>();
+    for (Unique unique : Stream.concat(old.uniques().stream(), former.stream()).toList()) {
+      if (entryLabels.add(unique.entryLabel())) {
+        all.add(unique.anew(newIds.getAsInt(), unique.entryLabel(), Unique.State.DROPPING));
+      }
+    }
+    for (Unique unique : old.uniques()) {
+      if (!unique.isDropped() && !unique.isTentative() && all.size() < Unique.MAX_COUNT) {
+        all.add(unique.anew(newIds.getAsInt(), freeEntryLabel(), Unique.State.BUILDING));
+      }
+    }
   }
 
   void adopt(Catalog backup) {

@@ -120,6 +120,11 @@ public record Unique(
     return new Unique(id, name, type, label, properties, entryLabel, next, 0, NO_WORKER);
   }
 
+  /** A new id ends all work that is under way. */
+  public Unique anew(int newId, int newEntryLabel, State first) {
+    return new Unique(newId, name, type, label, properties, newEntryLabel, first, 0, NO_WORKER);
+  }
+
   public Unique withPercent(int passed) {
     return new Unique(id, name, type, label, properties, entryLabel, state, passed, worker);
   }
@@ -128,7 +133,7 @@ public record Unique(
     return new Unique(id, name, type, label, properties, entryLabel, state, percent, session);
   }
 
-  static Unique read(ByteReader in) {
+  public static Unique read(ByteReader in) {
     int format = in.readFormat("a constraint", FORMAT);
     return new Unique(
         in.readVarInt(),
@@ -142,7 +147,7 @@ public record Unique(
         in.readVarLong());
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeByte(FORMAT);
     out.writeVarInt(id);
     out.writeString(name);

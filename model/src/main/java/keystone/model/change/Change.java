@@ -3,6 +3,7 @@ package keystone.model.change;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One effect of a transaction on the partition of {@link #vertex()}, with the hold that it implies.
@@ -38,6 +39,15 @@ public sealed interface Change {
     VertexId far();
 
     long edgeId();
+
+    /** The edge's properties afterwards, or null if it is deleted. */
+    default @Nullable PropertyMap row() {
+      return switch (this) {
+        case AddEdge added -> added.properties();
+        case ReplaceEdge replaced -> replaced.properties();
+        case DeleteEdge _ -> null;
+      };
+    }
   }
 
   /** Adds a half of a new edge. */

@@ -28,8 +28,8 @@ public record Visitors(Origins origins, boolean exposed) {
   private static final String BEARER = "Bearer ";
 
   public static TransactionOptions.Client clientOf(Site.Request request) {
-    return new TransactionOptions.Client("http", 
-        request.clientHost(), request.headers().get(HttpHeaderNames.USER_AGENT, ""));
+    return new TransactionOptions.Client(
+        "http", request.clientHost(), request.headers().get(HttpHeaderNames.USER_AGENT, ""));
   }
 
   private void requireAdmittedOrigin(HttpHeaders headers) {

@@ -1,24 +1,14 @@
 package keystone.node.history;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.Urgency;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
-import keystone.model.catalog.LabelMarks;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.CopyId;
-import keystone.wire.directory.Placement;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.Epoch;
@@ -26,15 +16,12 @@ import keystone.wire.history.EpochLinks;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
-import keystone.wire.history.ReadChanges;
-import keystone.wire.history.ShardOrder;
 
 /**
  * Adds epochs to the archive (A3 to A5), and deletes those that no checkpoint precedes. Its methods
  * block the calling fiber.
  */
 final class Epochs {
-  private static final int NODES_A_SHARD = 16;
 
   private final NodeCalls calls;
 
@@ -56,36 +43,7 @@ final class Epochs {
     if (after < leastFrontier) {
       return;
     }
-    List<LabelMarks.Mark> marks =
-        LabelMarks.all(image.catalog().labels(), image.catalog().properties());
-    int shards =
-        Math.min(image.partitionCount(), Math.ceilDiv(image.nodes().size(), NODES_A_SHARD));
-    List<CompletableFuture<ShardOrder.Reply>> orders =
-        IntStream.range(0, shards)
-            .mapToObj(shard -> sources(image, shard, shards, after))
-            .toList()
-            .stream()
-            .map(sources ->
-                calls.order(
-                    sources.getFirst().address(),
-                    id ->
-                        new ShardOrder(
-                            id,
-                            sources.getFirst().process(),
-                            turn.layout().ownerEpoch(),
-                            after,
-                            now.version(),
-                            now.decisions(),
-                            marks,
-                            sources)))
-            .toList();
-    List<ChangeFileRef> files = new ArrayList<>();
-    for (ShardOrder.Reply reply : orders.stream().map(Fiber::await).toList()) {
-      if (reply.status() != ShardOrder.Status.DONE) {
-        return;
-      }
-      files.addAll(reply.files());
-    }
+    List<ChangeFileRef> files = Shards.archive(calls, now, image, image.placements(), after);
     Catalog changed = image.catalog().version() > after ? image.catalog() : null;
     Epoch epoch =
         new Epoch(
@@ -157,31 +115,5 @@ final class Epochs {
           entry -> entry.layout().ownerEpoch() < firstOwnerEpoch || entry.through() <= start);
     }
     turn.log(new HistoryCommand.Swept(start));
-  }
-
-  /** A shard is a range of the partitions. Its first source archives it. */
-  private static List<ShardOrder.Source> sources(
-      ClusterImage image, int shard, int shards, long after) {
-    int count = image.partitionCount();
-    Map<Integer, ShardOrder.Source> byNode = new LinkedHashMap<>();
-    for (Placement placement :
-        image.placements().subList(shard * count / shards, (shard + 1) * count / shards)) {
-      CopyId copy =
-          placement.inSync().stream()
-              .filter(image::isAlive)
-              .findFirst()
-              .orElseThrow(() ->
-                  new KeystoneException(
-                      ErrorCode.UNAVAILABLE, "partition " + placement.partition() + " is down"));
-      byNode
-          .computeIfAbsent(
-              copy.node(),
-              node ->
-                  new ShardOrder.Source(
-                      image.node(node).coreAddress(), image.process(copy), new ArrayList<>()))
-          .cursors()
-          .add(new ReadChanges.Cursor(placement.partition(), copy.serial(), after));
-    }
-    return List.copyOf(byNode.values());
   }
 }

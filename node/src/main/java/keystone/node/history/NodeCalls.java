@@ -12,6 +12,7 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.history.ChangesReply;
 import keystone.wire.history.ReadChanges;
+import keystone.wire.history.RebuiltCopy;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.StorageTags;
 
@@ -21,11 +22,13 @@ final class NodeCalls {
   private final Map<Address, Network.Link> links = new HashMap<>();
   private final Calls<ChangesReply> reads;
   private final Calls<ShardOrder.Reply> orders;
+  private final Calls<RebuiltCopy.Reply> copies;
 
   NodeCalls(Loop loop, Network network) {
     this.network = network;
     reads = new Calls<>(loop);
     orders = new Calls<>(loop);
+    copies = new Calls<>(loop);
   }
 
   CompletableFuture<ChangesReply> read(Address node, LongFunction<ReadChanges> request) {
@@ -34,6 +37,10 @@ final class NodeCalls {
 
   CompletableFuture<ShardOrder.Reply> order(Address node, LongFunction<ShardOrder> order) {
     return orders.start(node.toString(), (id, _) -> link(node).send(order.apply(id)));
+  }
+
+  CompletableFuture<RebuiltCopy.Reply> give(Address node, LongFunction<RebuiltCopy> copy) {
+    return copies.start(node.toString(), (id, _) -> link(node).send(copy.apply(id)));
   }
 
   private Network.Link link(Address node) {
@@ -48,6 +55,9 @@ final class NodeCalls {
       } else {
         reads.answer(reply.id(), reply);
       }
+    } else if (tag == StorageTags.REBUILT_COPY_REPLY) {
+      RebuiltCopy.Reply reply = RebuiltCopy.Reply.read(body);
+      copies.answer(reply.id(), reply);
     } else if (tag == StorageTags.SHARD_REPLY) {
       ShardOrder.Reply reply = ShardOrder.Reply.read(body);
       if (reply.status() == ShardOrder.Status.WORKING) {

@@ -199,12 +199,7 @@ final class PartitionCapture {
 
   private void addEdge(
       TransactionChanges transaction, Change.EdgeChange half, @Nullable PropertyMap before) {
-    PropertyMap after =
-        switch (half) {
-          case Change.AddEdge added -> added.properties();
-          case Change.ReplaceEdge replaced -> replaced.properties();
-          case Change.DeleteEdge _ -> null;
-        };
+    PropertyMap after = half.row();
     if (!Objects.equals(before, after)) {
       addEdgePart(
           transaction,

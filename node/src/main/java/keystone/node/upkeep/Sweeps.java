@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
+import keystone.model.catalog.Catalog;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
 import keystone.store.manifest.BucketLayout;
@@ -136,6 +137,7 @@ final class Sweeps {
     garbage.list(
         layout.partitionFolders(primary.partition()),
         found -> {
+          boolean staging = mayAttachStaged(primary);
           if (!primary.isInOffice() || !primary.isEstablished()) {
             ended.accept(false);
             return;
@@ -144,6 +146,7 @@ final class Sweeps {
           List<String> doomed =
               Stream.concat(
                       found.stream()
+                          .filter(name -> !(staging && BucketLayout.isStaged(name)))
                           .filter(name -> isFinished(name, layout, primary.term(), oldestJob)),
                       primary.copy().data().manifest().retired().stream())
                   .filter(name -> !needed.contains(name))
@@ -152,10 +155,24 @@ final class Sweeps {
               doomed,
               () -> {
                 forgetRetired(primary, doomed);
-                sweepInherited(primary, ended);
+                boolean spared =
+                    staging
+                        && agent.image().catalog().hasNames()
+                        && found.stream()
+                            .anyMatch(
+                                name -> BucketLayout.isStaged(name) && !needed.contains(name));
+                sweepInherited(primary, done -> ended.accept(done && !spared));
               });
         },
         () -> ended.accept(false));
+  }
+
+  /** A restore needs a cluster with no names, and keeps its fence until it has attached (A11). */
+  private boolean mayAttachStaged(Primary primary) {
+    Catalog catalog = agent.image().catalog();
+    return !catalog.hasNames()
+        || catalog.isClosed(Catalog.UNLABELLED)
+        || primary.copy().hasUnsettledImport();
   }
 
   /**

@@ -38,9 +38,11 @@ public record Identity(String user, String team, Credential credential) {
   }
 
   /** Who signed in, which differs under impersonation. */
-public String authenticatedUser() { return credential instanceof Impersonation(Identity by) ? by.user : user; }
+  public String authenticatedUser() {
+    return credential instanceof Impersonation(Identity by) ? by.user : user;
+  }
 
-/** Throws unless it may act as the stored user of that name. */
+  /** Throws unless it may act as the stored user of that name. */
   public Identity impersonating(String name, Catalog catalog) {
     return new Identity(name, impersonated(name, catalog).team(), new Impersonation(this));
   }

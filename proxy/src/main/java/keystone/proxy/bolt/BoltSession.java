@@ -222,8 +222,10 @@ final class BoltSession {
       signInWith(hello.extra());
     }
     sender =
-        new TransactionOptions.Client("bolt", 
-            client.host(), hello.extra().get("user_agent") instanceof String agent ? agent : "");
+        new TransactionOptions.Client(
+            "bolt",
+            client.host(),
+            hello.extra().get("user_agent") instanceof String agent ? agent : "");
     warnings = warnings.with(hello.extra());
     routingTable.greet(database, hello);
     state = version.hasLogon() ? State.AWAITING_LOGON : State.READY;

@@ -1,6 +1,5 @@
 package keystone.proxy.core;
 
-import keystone.proxy.feed.ArchiveLinks;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +17,7 @@ import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.IdLeases;
 import keystone.proxy.commit.Committer;
+import keystone.proxy.feed.ArchiveLinks;
 import keystone.proxy.locate.Refresher;
 import keystone.proxy.management.ManagementServices;
 import keystone.proxy.management.Roster;
@@ -79,7 +79,13 @@ public final class ProxyLoop implements Database {
     proxies = new ProxyList(process.hub(), directory, watchdog);
     ManagementServices management =
         new ManagementServices(
-            loop, directory, new ArchiveLinks(loop, network, directory), this::administer, refresher, process.activity(), process.hashers());
+            loop,
+            directory,
+            new ArchiveLinks(loop, network, directory),
+            this::administer,
+            refresher,
+            process.activity(),
+            process.hashers());
     signIns =
         new SignIns(management, watchdog, process.doorkeeper(), process.signIns(), new SignInLog());
     services =

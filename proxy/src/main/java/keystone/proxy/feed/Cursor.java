@@ -53,14 +53,18 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq) {
   }
 
   /** The cursor at a later record. */
-  Cursor at(FeedKey next, boolean isEvent) {
-    int passed = isEvent ? 1 : 0;
+  Cursor at(FeedKey next) {
     if (next.version() != key.version()) {
-      return new Cursor(clusterId, ownerEpoch, next, 0, passed);
+      return new Cursor(clusterId, ownerEpoch, next, 0, 0);
     }
     return next.transaction().equals(key.transaction())
-        ? new Cursor(clusterId, ownerEpoch, next, rank, seq + passed)
-        : new Cursor(clusterId, ownerEpoch, next, rank + 1, passed);
+        ? new Cursor(clusterId, ownerEpoch, next, rank, seq)
+        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0);
+  }
+
+  /** Only events that the user may see are counted, or gaps would tell of the others. */
+  Cursor pastEvent() {
+    return new Cursor(clusterId, ownerEpoch, key, rank, seq + 1);
   }
 
   long txId() {

@@ -78,6 +78,7 @@ public final class FeedEvents {
     for (FeedRecord record = records.next(); record != null; record = records.next()) {
       ChangeEvent.Subject subject = take(record);
       if (subject != null) {
+        cursor = cursor.pastEvent();
         TransactionId id = record.key().transaction();
         return Optional.of(
             new ChangeEvent(
@@ -106,7 +107,7 @@ public final class FeedEvents {
         if (key.compareTo(cursor.key()) <= 0) {
           yield null;
         }
-        cursor = cursor.at(key, false);
+        cursor = cursor.at(key);
         yield imported == null ? null : eventAt(key).of(imported);
       }
       case VERTEX_CREATED, VERTEX_UPDATED, VERTEX_DELETED ->
@@ -139,7 +140,7 @@ public final class FeedEvents {
   }
 
   private Subjects eventAt(FeedKey key) {
-    cursor = cursor.at(key, true);
+    cursor = cursor.at(key);
     Catalog catalog = access.directory().latestCatalog();
     return new Subjects(catalog, visibility.apply(catalog));
   }

@@ -82,7 +82,11 @@ final class AttemptSeries {
         new ClientContext(
             services.management(),
             identity,
-            new Author(identity.user(), identity.authenticatedUser(), options.client().protocol(), options.metadata()),
+            new Author(
+                identity.user(),
+                identity.authenticatedUser(),
+                options.client().protocol(),
+                options.metadata()),
             lifeline,
             new RightsWatch(services.rights(), lifeline, identity, audit),
             new AdministrativeCalls(options.readOnly()),

@@ -57,12 +57,15 @@ final class PlainRows {
   }
 
   /** Lays a segment over what is here. Call it on a fiber. */
-  void add(StoredRows stored, int partition, SegmentRef segment) {
+  void add(StoredRows stored, int partition, int partitionCount, SegmentRef segment) {
     Map<Key, Row> own = new HashMap<>();
     stored.forEachPart(
         partition,
         segment,
         (vertex, tag, chunk) -> {
+          if (vertex.toId().partition(partitionCount) != partition) {
+            throw new AssertionError(vertex.toId() + " is in partition " + partition);
+          }
           if (tag == ListTag.ROW_TOMBSTONE) {
             rows.remove(new Key(vertex.toId(), ListTag.ROW, 0));
           }

@@ -13,6 +13,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
@@ -22,10 +23,12 @@ import keystone.directory.state.DirectoryState;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.sim.workload.FeedFollower;
+import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.history.Description;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
+import keystone.store.history.Split;
 import keystone.store.history.StoredHistory;
 import keystone.store.job.StoredRows;
 import keystone.store.manifest.Manifest;
@@ -45,6 +48,9 @@ import keystone.wire.history.HistoryState;
 public final class SoundHistory {
   /** So little that a replay flushes on its way. */
   private static final long REPLAY_MEMORY_BYTES = 1 << 10;
+
+  /** The last restore is also divided into so many times the partitions. */
+  private static final int WIDENING = 3;
 
   private final CommittedChanges truth = new CommittedChanges();
   private final NavigableSet<Long> catalogVersions = new TreeSet<>();
@@ -123,22 +129,46 @@ public final class SoundHistory {
     if (points.isEmpty() || points.getFirst().version() < state.archive().frontier()) {
       throw new AssertionError("no restore reaches the frontier of " + state);
     }
+    StoreSettings settings = StoreSettings.withMemory(REPLAY_MEMORY_BYTES);
     for (RestorePoint point : points) {
       String folder = "restored-" + loop.random().nextLong(Long.MAX_VALUE) + "/";
-      check(
-          point,
+      List<List<SegmentRef>> segments =
           Replay.run(
-              point,
-              blobs,
-              List.of(loop, loop),
-              StoreSettings.withMemory(REPLAY_MEMORY_BYTES),
-              partition -> folder + partition,
-              _ -> {}),
-          new StoredRows(blobs, loop));
+                  point,
+                  blobs,
+                  List.of(loop, loop),
+                  settings,
+                  _ -> true,
+                  partition -> folder + partition,
+                  _ -> {})
+              .stream()
+              .map(Manifest::segments)
+              .toList();
+      check(point, segments, new StoredRows(blobs, loop));
+      if (point.equals(points.getLast())) {
+        Split split =
+            new Split(
+                new Store(blobs, settings, loop), point.catalog(), WIDENING * segments.size());
+        check(
+            point,
+            IntStream.range(0, split.partitionCount())
+                .mapToObj(partition ->
+                    segments.get(partition / WIDENING).stream()
+                        .flatMap(segment ->
+                            split
+                                .shareOf(
+                                    segment,
+                                    partition,
+                                    folder + loop.random().nextLong(Long.MAX_VALUE))
+                                .stream())
+                        .toList())
+                .toList(),
+            new StoredRows(blobs, loop));
+      }
     }
   }
 
-  private void check(RestorePoint point, List<Manifest> manifests, StoredRows stored) {
+  private void check(RestorePoint point, List<List<SegmentRef>> segments, StoredRows stored) {
     String what =
         "version " + point.version() + ", restored from " + point.checkpoint().name() + ",";
     if (point.catalog().version() != requireNonNull(catalogVersions.floor(point.version()))) {
@@ -147,9 +177,9 @@ public final class SoundHistory {
     PlainRows model = new PlainRows();
     truth.between(0, point.version()).forEach(part -> part.changes().forEach(model::apply));
     PlainRows restored = new PlainRows();
-    for (int partition = 0; partition < manifests.size(); partition++) {
-      for (SegmentRef segment : manifests.get(partition).segments()) {
-        restored.add(stored, partition, segment);
+    for (int partition = 0; partition < segments.size(); partition++) {
+      for (SegmentRef segment : segments.get(partition)) {
+        restored.add(stored, partition, segments.size(), segment);
       }
     }
     requireEqual(what, model.visibleUnder(point.catalog()), restored.visibleUnder(point.catalog()));

@@ -11,12 +11,12 @@ import keystone.runtime.Fiber;
  * Works through a list in order, with the requests for the next few items already under way. Call
  * it on a fiber.
  */
-final class ReadAhead {
+public final class ReadAhead {
   private static final int WINDOW = 16;
 
   private ReadAhead() {}
 
-  static <T, R> void forEach(
+  public static <T, R> void forEach(
       List<T> items, Function<T, CompletableFuture<R>> request, BiConsumer<T, R> use) {
     ArrayDeque<CompletableFuture<R>> ahead = new ArrayDeque<>();
     for (int at = 0; at < items.size(); at++) {

@@ -29,7 +29,7 @@ import keystone.wire.history.ChangeFileRef;
  * reads only the stored rows that were changed, and writes only what is new.
  */
 public final class Replay {
-  static final Urgency PATIENT = new Urgency(Priority.DURABILITY, 120_000);
+  public static final Urgency PATIENT = new Urgency(Priority.DURABILITY, 120_000);
 
   private final Loop loop;
   private final Store store;
@@ -66,6 +66,7 @@ public final class Replay {
    *
    * @param loops share the partitions between them
    * @param settings those of each loop, which may hold eight times their memory in changes
+   * @param wanted the partitions to replay. The others keep the checkpoint's manifests
    * @param prefixes start the names of each partition's new objects
    * @param progress is told the share of the archive that has been read
    */
@@ -74,6 +75,7 @@ public final class Replay {
       BlobStore blobs,
       List<? extends Loop> loops,
       StoreSettings settings,
+      IntPredicate wanted,
       IntFunction<String> prefixes,
       DoubleConsumer progress) {
     List<Replay> shares =
@@ -82,16 +84,24 @@ public final class Replay {
                 Fiber.await(
                     Fiber.submit(loop, () -> new Replay(loop, blobs, settings, point, prefixes))))
             .toList();
+    List<ChangeFileRef> files =
+        point.files().stream()
+            .filter(file ->
+                IntStream.rangeClosed(file.firstPartition(), file.lastPartition()).anyMatch(wanted))
+            .toList();
     int[] done = {0};
     ReadAhead.forEach(
-        point.files(),
+        files,
         file -> blobs.get(file.name(), 0, file.sizeBytes(), PATIENT),
         (file, bytes) -> {
           onEach(
               shares,
               (share, number) ->
-                  share.apply(file, bytes, partition -> partition % shares.size() == number));
-          progress.accept((double) ++done[0] / point.files().size());
+                  share.apply(
+                      file,
+                      bytes,
+                      partition -> partition % shares.size() == number && wanted.test(partition)));
+          progress.accept((double) ++done[0] / files.size());
         });
     Manifest[] manifests = point.checkpoint().manifests().toArray(Manifest[]::new);
     onEach(shares, (share, _) -> share.finish(manifests));

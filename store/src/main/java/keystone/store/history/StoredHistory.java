@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -26,7 +28,7 @@ import keystone.wire.history.Epoch;
 /** The history that a bucket holds, read with no cluster's help. Call it on a fiber. */
 public final class StoredHistory {
   /** Clocks may be wrong, so times choose a point and never order two. */
-  private static final Comparator<Entry> IN_ORDER =
+  public static final Comparator<Entry> IN_ORDER =
       Comparator.comparingInt((Entry entry) -> entry.layout().ownerEpoch())
           .thenComparingLong(Entry::through);
 
@@ -121,6 +123,16 @@ public final class StoredHistory {
                     .filter(epoch -> leadsTo(base, epoch))
                     .findFirst()
                     .orElse(base)))
+        .toList();
+  }
+
+  /** Those of a cluster's checkpoints at some versions, oldest first. */
+  public List<Description> descriptions(long cluster, LongPredicate versions) {
+    Map<Long, Entry> byVersion = new TreeMap<>();
+    checkpointsOf(cluster).forEach(entry -> byVersion.put(entry.through(), entry));
+    return byVersion.values().stream()
+        .filter(entry -> versions.test(entry.through()))
+        .map(this::describe)
         .toList();
   }
 

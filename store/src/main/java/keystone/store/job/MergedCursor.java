@@ -17,7 +17,7 @@ import keystone.store.tier.Tiers;
 final class MergedCursor {
   private final Tiers tiers;
   private final PriorityQueue<Unopened> unopened =
-      new PriorityQueue<>((a, b) -> Long.compareUnsigned(a.fromHash, b.fromHash));
+      new PriorityQueue<>((a, b) -> Long.compareUnsigned(a.live.from(), b.live.from()));
   private final List<Holder> open = new ArrayList<>();
 
   /** The segments that have the vertex in hand, newest first. */
@@ -25,10 +25,10 @@ final class MergedCursor {
 
   private long passedBytes;
 
-  private record Unopened(Layer layer, int position, long fromHash) {}
+  private record Unopened(Layer layer, int position, HashRange live) {}
 
   /** A segment, and its position among those that the cursor was given. */
-  record Holder(SegmentCursor cursor, int position) {
+  record Holder(SegmentCursor cursor, int position, HashRange live) {
     VertexRecord record() {
       return cursor.record;
     }
@@ -40,7 +40,7 @@ final class MergedCursor {
     for (int position = 0; position < layers.size(); position++) {
       HashRange live = layers.get(position).ref().live();
       if (live != null) {
-        unopened.add(new Unopened(layers.get(position), position, live.from()));
+        unopened.add(new Unopened(layers.get(position), position, live));
       }
     }
   }
@@ -49,18 +49,18 @@ final class MergedCursor {
   boolean next() {
     for (Holder holder : holders) {
       passedBytes += holder.cursor.bytesOfVertex();
-      if (!holder.cursor.next()) {
+      if (!holder.cursor.next() || !holder.live.contains(holder.cursor.vertex.hash())) {
         open.remove(holder);
       }
     }
     findHolders();
     while (!unopened.isEmpty()
         && (holders.isEmpty()
-            || Long.compareUnsigned(unopened.element().fromHash, vertex().hash()) <= 0)) {
+            || Long.compareUnsigned(unopened.element().live.from(), vertex().hash()) <= 0)) {
       Unopened next = unopened.remove();
       SegmentCursor cursor = new SegmentCursor(next.layer.segment(), tiers);
-      if (cursor.seek(next.fromHash)) {
-        open.add(new Holder(cursor, next.position));
+      if (cursor.seek(next.live.from()) && next.live.contains(cursor.vertex.hash())) {
+        open.add(new Holder(cursor, next.position, next.live));
         open.sort(Comparator.comparingInt(holder -> -holder.position));
         findHolders();
       }

@@ -1,9 +1,12 @@
 package keystone.store.manifest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import keystone.model.Digests;
 
 /**
  * Names a cluster's objects, so that none is ever used twice (F3).
@@ -11,6 +14,7 @@ import java.util.regex.Pattern;
  * <pre>
  * HH/CLUSTER/pPARTITION/TERM-JOB-TENURE-NONCE-...      what a primary makes
  * H/CLUSTER/import/SESSION/PARTITION-TENURE-NONCE-...  what an importing process uploads (C3)
+ * HH/CLUSTER/pPARTITION/0-0-TENURE-DIGEST...           what a restore stages (A11)
  * </pre>
  *
  * <p>H is a hex digit of the partition, the lowest first. S3 limits the requests for each prefix,
@@ -32,6 +36,25 @@ public record BucketLayout(long clusterId, int ownerEpoch) {
   public String jobPrefix(int partition, long term, long job, long nonce) {
     String folder = partitionFolders(partition).getFirst();
     return folder + term + "-" + job + "-" + ownerEpoch + "-" + field(nonce);
+  }
+
+  /**
+   * The start of the names of what a restore makes of one source. They outlive its session, and are
+   * of a term before any primary's.
+   */
+  public String stagingPrefix(int partition, String source) {
+    byte[] digest = Digests.sha256().digest(source.getBytes(UTF_8));
+    return partitionFolders(partition).getFirst()
+        + "0-0-"
+        + ownerEpoch
+        + "-"
+        + HexFormat.of().formatHex(digest, 0, 16)
+        + "-";
+  }
+
+  /** Takes a name in a partition's folder. */
+  public static boolean isStaged(String name) {
+    return leadingNumber(name) == 0;
   }
 
   /** Where a partition's primaries put objects now, and where they did in release 0.1.0. */

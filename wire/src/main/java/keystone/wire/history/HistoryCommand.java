@@ -1,6 +1,7 @@
 package keystone.wire.history;
 
 import java.util.List;
+import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -121,6 +122,31 @@ public sealed interface HistoryCommand {
     }
   }
 
+  /** Keeps every write that has been planned so far from committing (Q2). */
+  record OutdateWrites() implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(11);
+    }
+  }
+
+  /**
+   * Puts rebuilt copies in charge of lost partitions, unless any of those has changed meanwhile
+   * (Q4).
+   *
+   * @param formerUniques the constraints of the version that the copies go back to, whose entries
+   *     they may hold
+   */
+  record Reinstate(List<RebuiltCopy.Taken> copies, List<Unique> formerUniques)
+      implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(12);
+      out.writeList(copies, RebuiltCopy.Taken::write);
+      out.writeList(formerUniques, Unique::write);
+    }
+  }
+
   static HistoryCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -135,6 +161,8 @@ public sealed interface HistoryCommand {
       case 8 -> new Inherit(in.readList(ByteReader::readLong));
       case 9 -> new Release();
       case 10 -> new Pass();
+      case 11 -> new OutdateWrites();
+      case 12 -> new Reinstate(in.readList(RebuiltCopy.Taken::read), in.readList(Unique::read));
       default -> throw new FormatException("unknown history command: " + kind);
     };
   }

@@ -1,5 +1,6 @@
 package keystone.wire.history;
 
+import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog that of the checkpoint asked for, unless that has gone
  * @param delta for {@code ImageDelta.decode}
  * @param decisions the unfinished ones (R5)
+ * @param lost the partitions whose nodes have all come back without them (Q1)
  */
 public record HistoryReply(
     long id,
@@ -28,7 +30,8 @@ public record HistoryReply(
     HistoryState state,
     @Nullable Catalog catalog,
     byte[] delta,
-    Decisions decisions)
+    Decisions decisions,
+    List<Integer> lost)
     implements Message {
   public static final int TAG = 51;
 
@@ -53,7 +56,8 @@ public record HistoryReply(
         HistoryState.read(in),
         in.readOptional(Catalog::read),
         in.readBytes(),
-        Decisions.read(in));
+        Decisions.read(in),
+        in.readList(ByteReader::readVarInt));
   }
 
   @Override
@@ -68,5 +72,6 @@ public record HistoryReply(
     out.writeOptional(catalog, Catalog::write);
     out.writeBytes(delta);
     decisions.write(out);
+    out.writeList(lost, (partition, to) -> to.writeVarInt(partition));
   }
 }

@@ -53,5 +53,9 @@ public final class StorageTags {
   public static final int READ_ARCHIVE = 124;
   public static final int ARCHIVE_REPLY = 125;
 
+  // Between the command that rebuilds a lost partition and its node.
+  public static final int REBUILT_COPY = 126;
+  public static final int REBUILT_COPY_REPLY = 127;
+
   private StorageTags() {}
 }

@@ -1,0 +1,130 @@
+package keystone.cli.admin;
+
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import keystone.blob.BlobStore;
+import keystone.blob.s3.S3BlobStore;
+import keystone.blob.schedule.BlobScheduler;
+import keystone.bulk.BulkException;
+import keystone.bulk.Fibers;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.bulk.cluster.CommandLease;
+import keystone.cli.CommandFailure;
+import keystone.cli.local.ClusterTarget;
+import keystone.cli.role.BlobOptions;
+import keystone.directory.client.HistoryClient;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.model.value.ElementIds;
+import keystone.node.history.Rebuild;
+import keystone.proxy.system.Administration;
+import keystone.store.StoreSettings;
+import keystone.store.manifest.Manifest;
+import keystone.wire.netty.NettyLoop;
+import keystone.wire.netty.NettyNetwork;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs a {@link Rebuild}, and says what was lost. */
+@Command(
+    name = "rebuild",
+    description = {
+      "Rebuild the partitions that have lost all of their disks, from the bucket's history.",
+      "It gives up their last seconds of writes, and says which."
+    })
+final class RebuildCommand implements Callable<Integer> {
+  private static final long MEMORY_BYTES = 16 << 20;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterTarget target;
+
+  @Option(names = "--check", description = "Only say what would be lost.")
+  private boolean checkOnly;
+
+  @Mixin private BlobOptions blob;
+
+  @Override
+  public Integer call() {
+    try (NettyLoop loop = new NettyLoop("rebuild");
+        BlobStore s3 = S3BlobStore.open(blob.settings(target.blobEndpoints()));
+        ClusterSession session = new ClusterSession(target.directory())) {
+      BlobStore blobs = new BlobScheduler(s3, loop);
+      CommandLease.require(session, blobs);
+      long cluster = session.call(Administration::clusterId);
+      NettyNetwork network = new NettyNetwork(loop);
+      Rebuild rebuild =
+          Fibers.call(
+              loop,
+              () ->
+                  new Rebuild(
+                      loop,
+                      network,
+                      new HistoryClient(loop, network, target.directory(), () -> cluster),
+                      blobs,
+                      StoreSettings.withMemory(MEMORY_BYTES)));
+      Rebuild.Plan plan = Fibers.call(loop, rebuild::plan).orElse(null);
+      PrintWriter out = spec.commandLine().getOut();
+      if (plan == null) {
+        out.println("No partition is down.");
+        return 0;
+      }
+      // First, since nothing can tell it again afterwards.
+      report(plan, out);
+      if (!checkOnly) {
+        CommandLease.confirmSegments(
+            session,
+            blobs,
+            plan.manifests().values().stream()
+                .map(Manifest::segments)
+                .flatMap(List::stream)
+                .toList());
+        Fibers.call(
+            loop,
+            () -> {
+              rebuild.apply(plan);
+              return true;
+            });
+      }
+      out.println(checkOnly ? "Nothing was changed." : "The partitions are rebuilt.");
+      return 0;
+    } catch (BulkException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private static void report(Rebuild.Plan plan, PrintWriter out) {
+    Catalog catalog = plan.image().catalog();
+    out.printf(
+        "Of %d partitions, %s go back to %s (version %d).%n",
+        plan.image().partitionCount(),
+        plan.manifests().keySet(),
+        Instant.ofEpochMilli(plan.point().timeMillis()),
+        plan.point().version());
+    out.println(
+        "They lose what was written after that to their vertices, to the edges between those, and to their idempotency keys.");
+    out.printf(
+        "They keep every edge to another partition, of which %d had changed since.%n",
+        plan.mendedEdges());
+    out.printf(
+        "%d vertices that those edges need come back with only their label and key.%n",
+        plan.bareVertices().size());
+    for (VertexId vertex : plan.bareVertices()) {
+      out.printf("  %s %s%n", catalog.labels().name(vertex.label()), ElementIds.of(vertex));
+    }
+    if (!catalog.uniques().isEmpty()) {
+      out.printf(
+          "Unique constraints are built again, and one that meets a duplicate is dropped. Afterwards look for %s.%n",
+          catalog.declaredUniques().stream().map(Unique::name).toList());
+    }
+    if (catalog.feed().isOn()) {
+      out.println("The change feed starts again, and refuses every earlier cursor.");
+    }
+    out.flush();
+  }
+}

@@ -1,0 +1,224 @@
+package keystone.node.history;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import keystone.blob.BlobInfo;
+import keystone.blob.BlobStore;
+import keystone.directory.client.HistoryClient;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.VertexId;
+import keystone.model.io.ByteWriter;
+import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
+import keystone.store.Store;
+import keystone.store.StoreSettings;
+import keystone.store.history.Description;
+import keystone.store.history.ReadAhead;
+import keystone.store.history.Replay;
+import keystone.store.history.RestorePoint;
+import keystone.store.history.StoredHistory;
+import keystone.store.job.StoredRows;
+import keystone.store.manifest.BucketLayout;
+import keystone.store.manifest.KeptHistory;
+import keystone.store.manifest.Manifest;
+import keystone.wire.Network;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.NodeInfo;
+import keystone.wire.directory.Placement;
+import keystone.wire.history.ChangeFile;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.RebuiltCopy;
+
+/**
+ * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q5). It runs in
+ * an operator's process, and changes nothing that users see until its last step, so it can be run
+ * again after any failure. Its methods block the calling fiber, and throw {@link
+ * KeystoneException}.
+ */
+public final class Rebuild {
+  private final Loop loop;
+  private final HistoryClient directory;
+  private final NodeCalls calls;
+  private final BlobStore blobs;
+  private final StoreSettings settings;
+  private ClusterImage image = ClusterImage.EMPTY;
+
+  /**
+   * What a rebuild brings back, and what it cannot.
+   *
+   * @param point the last that the archive has of the partitions
+   * @param mendedEdges how many later changes of edges the other partitions have supplied
+   * @param bareVertices those that such edges need, and whose properties are lost
+   */
+  public record Plan(
+      RestorePoint point,
+      ClusterImage image,
+      Map<Integer, Manifest> manifests,
+      long mendedEdges,
+      List<VertexId> bareVertices) {}
+
+  /** The store tries failed reads again. */
+  public Rebuild(
+      Loop loop,
+      Network network,
+      HistoryClient directory,
+      BlobStore blobs,
+      StoreSettings settings) {
+    this.loop = loop;
+    this.directory = directory;
+    this.calls = new NodeCalls(loop, network);
+    this.blobs = blobs;
+    this.settings = settings;
+  }
+
+  /** Makes the partitions' objects. It is empty if no partition is down. */
+  public Optional<Plan> plan() {
+    List<Placement> lost = lostIn(look());
+    if (lost.isEmpty()) {
+      return Optional.empty();
+    }
+    Fiber.await(directory.apply(new HistoryCommand.OutdateWrites()));
+    HistoryReply now = look();
+    if (!epochsOf(lost).equals(epochsOf(lostIn(now)))) {
+      throw changed();
+    }
+    StoredHistory history = new StoredHistory(blobs);
+    RestorePoint point =
+        history
+            .at(image.clusterId(), Instant.MAX)
+            .filter(found ->
+                now.state().isArchiving()
+                    && found.layout().equals(HistoryUploads.layoutOf(image))
+                    && found.version() >= now.state().archive().frontier())
+            .orElseThrow(() ->
+                new KeystoneException(
+                    ErrorCode.ARGUMENT,
+                    "the bucket has no history that reaches to the loss. Restore a backup, or an earlier time"));
+    List<Manifest> replayed =
+        Replay.run(
+            point, blobs, List.of(loop), settings, now.lost()::contains, this::newPrefix, _ -> {});
+    EdgeMending mending =
+        new EdgeMending(
+            new Store(blobs, settings, loop),
+            new StoredRows(blobs, loop),
+            image,
+            now.lost().stream().collect(Collectors.toMap(id -> id, replayed::get)),
+            now.version(),
+            this::newPrefix);
+    List<Placement> others =
+        image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
+    ReadAhead.forEach(
+        Shards.archive(calls, now, image, others, point.version()),
+        file -> blobs.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT),
+        (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, mending::follow));
+    Map<Integer, Manifest> manifests = mending.finish();
+    List<Description> checkpoints =
+        history.descriptions(
+            image.clusterId(),
+            version ->
+                now.state().checkpoints().stream().anyMatch(each -> each.version() == version));
+    manifests.replaceAll((id, manifest) -> withHistory(id, manifest, checkpoints));
+    return Optional.of(new Plan(point, image, manifests, mending.mended(), mending.bareVertices()));
+  }
+
+  /** Opens the partitions. The plan's objects must have been confirmed (B7). */
+  public void apply(Plan plan) {
+    List<RebuiltCopy.Taken> copies =
+        plan.manifests.entrySet().stream()
+            .map(entry -> give(plan.image.placement(entry.getKey()), entry.getValue()))
+            .toList()
+            .stream()
+            .map(reply ->
+                Optional.ofNullable(Fiber.await(reply).taken()).orElseThrow(Rebuild::changed))
+            .toList();
+    long manifestVersion = plan.manifests.values().iterator().next().version();
+    for (long version = 0; version < manifestVersion; ) {
+      version = Fiber.await(directory.apply(new HistoryCommand.Pass())).version();
+    }
+    HistoryCommand reinstate = new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques());
+    HistoryReply after =
+        HistoryClient.repeat(() -> directory.apply(reinstate), _ -> true, () -> {});
+    if (after.state().archive().frontier() < manifestVersion) {
+      throw changed();
+    }
+  }
+
+  private HistoryReply look() {
+    HistoryReply now = Fiber.await(directory.lookWithRouting(image.version()));
+    image = image.with(ImageDelta.decode(now.delta()));
+    return now;
+  }
+
+  private List<Placement> lostIn(HistoryReply now) {
+    List<Placement> down =
+        image.placements().stream().filter(each -> image.liveCopies(each) == 0).toList();
+    for (Placement placement : down) {
+      if (!now.lost().contains(placement.partition())) {
+        throw new KeystoneException(
+            ErrorCode.UNAVAILABLE,
+            "partition %d is down, but may not be lost. Start %s, each with its own folder if that is left, and otherwise with an empty one"
+                .formatted(
+                    placement.partition(),
+                    placement.inSync().stream()
+                        .map(copy -> image.node(copy.node()).name())
+                        .sorted()
+                        .toList()));
+      }
+    }
+    return down;
+  }
+
+  private static Map<Integer, Long> epochsOf(List<Placement> placements) {
+    return placements.stream().collect(Collectors.toMap(Placement::partition, Placement::epoch));
+  }
+
+  /** It is of the lost term, so the next primary deletes what a failed run leaves (F4). */
+  private String newPrefix(int partition) {
+    return layout()
+        .jobPrefix(partition, image.placement(partition).term(), 0, loop.random().nextLong());
+  }
+
+  private BucketLayout layout() {
+    return new BucketLayout(image.clusterId(), image.ownerRecord().ownerEpoch());
+  }
+
+  /** The manifest must go on keeping the objects of checkpoints (K2) and of imports (A8). */
+  private Manifest withHistory(int partition, Manifest manifest, List<Description> checkpoints) {
+    List<String> imported =
+        layout().importRoots(partition).stream()
+            .flatMap(folder -> Fiber.await(blobs.list(folder)).stream())
+            .map(BlobInfo::name)
+            .filter(name -> BucketLayout.leadingNumber(name) == partition)
+            .toList();
+    return new Manifest(
+        manifest.version(),
+        manifest.segments(),
+        checkpoints.stream().map(each -> each.manifests().get(partition)).toList(),
+        List.of(),
+        new KeptHistory(
+            manifest.version(),
+            List.of(),
+            List.of(new KeptHistory.Import(manifest.version(), imported))));
+  }
+
+  private CompletableFuture<RebuiltCopy.Reply> give(Placement lost, Manifest manifest) {
+    NodeInfo node = image.node(lost.primary().node());
+    ByteWriter out = new ByteWriter();
+    manifest.write(out);
+    return calls.give(
+        node.coreAddress(),
+        id -> new RebuiltCopy(id, node.process(), lost.partition(), lost.epoch(), out.toArray()));
+  }
+
+  private static KeystoneException changed() {
+    return new KeystoneException(
+        ErrorCode.UNAVAILABLE, "a node or a partition has changed meanwhile. Run it again");
+  }
+}

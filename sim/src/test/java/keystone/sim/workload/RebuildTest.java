@@ -1,0 +1,330 @@
+package keystone.sim.workload;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import keystone.blob.BlobStore;
+import keystone.directory.client.HistoryClient;
+import keystone.model.PropertyMap;
+import keystone.model.TransactionId;
+import keystone.model.VertexId;
+import keystone.model.change.Change;
+import keystone.node.history.Rebuild;
+import keystone.node.replica.HistorySettings;
+import keystone.node.replica.NodeSettings;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.system.Administration;
+import keystone.proxy.transaction.TransactionOptions;
+import keystone.query.graph.WriteSet;
+import keystone.runtime.Fiber;
+import keystone.sim.Scenario;
+import keystone.sim.check.Observer;
+import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.SimCluster;
+import keystone.sim.cluster.Statements;
+import keystone.simkit.SimProcess;
+import keystone.simkit.Simulation;
+import keystone.store.Store;
+import keystone.store.StoreSettings;
+import keystone.store.history.StoredHistory;
+import keystone.store.manifest.BucketLayout;
+import keystone.store.manifest.Manifest;
+import keystone.store.manifest.ManifestEdit;
+import keystone.store.partition.Partition;
+import keystone.wire.Message;
+import keystone.wire.directory.Tick;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryRequest;
+import keystone.wire.history.ShardOrder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three nodes lose their disks while the archive lags, and their partitions are rebuilt. */
+final class RebuildTest {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final int PARTITIONS = 8;
+  private static final int LABEL = 1;
+  private static final String ROWS = "MATCH (a:A) RETURN [a.id, a.u]";
+  private static final String HALVES =
+      "MATCH (%s:A) WITH * MATCH (a)-[e:E]->(b) RETURN [a.id, b.id, id(e), e.n]";
+
+  private final Simulation simulation = new Simulation(1);
+  private final Observer observer = Observer.withoutChecks();
+  private final List<Statements> proxies = new ArrayList<>();
+  private final SimCluster cluster =
+      new SimCluster(
+          simulation,
+          new Scenario(5, 0, PARTITIONS, 2, false, List.of()),
+          NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)),
+          observer,
+          (process, database) -> proxies.add(new Statements(process, database)));
+  private final SimProcess operator = simulation.newProcess("operator");
+  private BiPredicate<String, Message> isLost = (_, _) -> false;
+  private List<Machine> victims = List.of();
+
+  @BeforeEach
+  void writeAndArchive() {
+    simulation.network().setTap((from, _, message) -> !isLost.test(from, message));
+    cluster.machines().forEach(Machine::start);
+    simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 2, LIMIT);
+    run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY");
+    run("CREATE CONSTRAINT u FOR (a:A) REQUIRE a.u IS UNIQUE");
+    run("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+    run("UNWIND range(0, 39) AS id CREATE (:A {id: id, u: id})");
+    run("CALL keystone.checkpoint('early')");
+    link(1);
+    link(2);
+    simulation.runFor(Duration.ofSeconds(5));
+    List<String> names =
+        observer.image().placement(3).inSync().stream()
+            .map(copy -> observer.image().node(copy.node()).name())
+            .toList();
+    victims = cluster.storage().stream().filter(node -> names.contains(node.name())).toList();
+  }
+
+  @Test
+  void onlyWhatLayWhollyInTheLostPartitionsGoesBack() {
+    Set<Object> archivedRows = rows(ROWS);
+    Set<Object> archivedEdges = edges();
+    Object cursor = run("CALL db.cdc.current()").getFirst();
+    isLost = (_, message) -> message instanceof ShardOrder;
+    run("UNWIND range(40, 69) AS id CREATE (:A {id: id, u: id})");
+    link(7);
+    run("MATCH (a:A) WHERE a.id % 2 = 0 SET a.u = a.u + 1000");
+    run("MATCH ()-[e:E {n: 1}]->() SET e.n = 3");
+    run("MATCH (a:A) WHERE a.id % 9 = 0 DETACH DELETE a");
+    importRing(100, 130);
+    Set<Object> latestRows = rows(ROWS);
+    Set<Object> latestEdges = edges();
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+
+    Rebuild rebuild = newRebuild();
+    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
+    apply(rebuild, plan);
+
+    assertThat(plan.manifests()).containsKey(3).hasSizeLessThan(PARTITIONS);
+    Predicate<Object> wasLost =
+        id -> plan.manifests().containsKey(VertexId.of(LABEL, (Long) id).partition(PARTITIONS));
+    Set<Object> expectedRows = mix(archivedRows, latestRows, row -> wasLost.test(row.getFirst()));
+    assertThat(plan.bareVertices())
+        .isNotEmpty()
+        .allMatch(vertex -> expectedRows.add(Arrays.asList(vertex.key(), null)));
+    assertThat(rows(ROWS)).isEqualTo(expectedRows);
+    assertThat(edges())
+        .isEqualTo(
+            mix(archivedEdges, latestEdges, edge -> edge.stream().limit(2).allMatch(wasLost)));
+    assertThatThrownBy(() -> run("CALL db.cdc.query('" + cursor + "')"))
+        .hasMessageContaining("change identifier");
+
+    run("CALL db.awaitIndexes()");
+    assertThat(
+            run("CALL keystone.checkConstraint('u') YIELD missing, stray RETURN missing + stray"))
+        .containsExactly(0L);
+    simulation.runUntil(cluster::isFullyReplicated, LIMIT);
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(countAt("early")).isEqualTo("[40]");
+    Object later = run("CALL db.cdc.earliest()").getFirst();
+    run("CREATE (:A {id: 999})");
+    assertThat(run("CALL db.cdc.query('" + later + "')")).hasSize(1);
+    assertThat(
+            await(() -> new StoredHistory(blobs()).at(observer.image().clusterId(), Instant.MAX))
+                .orElseThrow()
+                .checkpoint()
+                .version())
+        .isGreaterThan(plan.point().version());
+  }
+
+  @Test
+  void aWriteThatWasPreparedBeforeTheLossLeavesNoHalf() {
+    Set<Object> before = edges();
+    Statements slow = proxies.getLast();
+    isLost =
+        (from, message) ->
+            from.equals(slow.process().name())
+                && message instanceof Tick tick
+                && !tick.work().commits().isEmpty();
+    var write = Fiber.submit(slow.process(), () -> slow.run(linking(5), Map.of()));
+    simulation.runFor(Duration.ofMillis(200));
+    loseDisks(victims);
+    Rebuild rebuild = newRebuild();
+    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
+    isLost = (_, _) -> false;
+    simulation.runFor(Duration.ofSeconds(1));
+    apply(rebuild, plan);
+    simulation.await(write, LIMIT);
+
+    assertThat(edges()).containsAll(before).hasSize(before.size() + 35);
+  }
+
+  @Test
+  void aRebuildThatDiesBeforeItsLastStepCanBeRunAgain() {
+    Set<Object> before = edges();
+    loseDisks(victims);
+    Rebuild first = newRebuild();
+    Rebuild.Plan plan = await(first::plan).orElseThrow();
+    isLost =
+        (_, message) ->
+            message instanceof HistoryRequest request
+                && request.command() instanceof HistoryCommand.Pass;
+    assertThatThrownBy(() -> apply(first, plan)).hasMessageContaining("does not answer");
+    isLost = (_, _) -> false;
+    victims.forEach(Machine::losePower);
+    victims.forEach(Machine::start);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    Rebuild second = newRebuild();
+    apply(second, await(second::plan).orElseThrow());
+
+    assertThat(edges()).isEqualTo(before);
+    assertThat(await(second::plan)).isEmpty();
+  }
+
+  @Test
+  void aPartitionIsNotGivenUpWhileOneOfItsNodesIsAway() {
+    victims.getFirst().losePower();
+    loseDisks(victims.subList(1, 3));
+
+    assertThatThrownBy(() -> await(newRebuild()::plan)).hasMessageContaining("may not be lost");
+  }
+
+  private static Set<Object> mix(
+      Set<Object> archived, Set<Object> latest, Predicate<List<?>> goesBack) {
+    return Stream.concat(
+            archived.stream().filter(row -> goesBack.test((List<?>) row)),
+            latest.stream().filter(row -> !goesBack.test((List<?>) row)))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private Set<Object> edges() {
+    Set<Object> outgoing = rows(HALVES.formatted("a"));
+    assertThat(rows(HALVES.formatted("b"))).isEqualTo(outgoing);
+    return outgoing;
+  }
+
+  private void loseDisks(List<Machine> nodes) {
+    nodes.forEach(Machine::losePower);
+    nodes.forEach(node -> node.swapDisk(simulation.newDisk()));
+    nodes.forEach(Machine::start);
+    simulation.runFor(Duration.ofMillis(1500));
+  }
+
+  private Rebuild newRebuild() {
+    HistoryClient directory =
+        new HistoryClient(
+            operator, operator, cluster.directoryAddresses(), () -> observer.image().clusterId());
+    return new Rebuild(operator, operator, directory, blobs(), StoreSettings.withMemory(1 << 20));
+  }
+
+  private void apply(Rebuild rebuild, Rebuild.Plan plan) {
+    await(() -> {
+      rebuild.apply(plan);
+      return true;
+    });
+  }
+
+  private BlobStore blobs() {
+    return cluster.bucket().through(operator);
+  }
+
+  private void importRing(int from, int to) {
+    WriteSet ring = new WriteSet();
+    for (int id = from; id < to; id++) {
+      ring.putVertex(VertexId.of(LABEL, id), PropertyMap.EMPTY);
+      ring.addEdge(
+          VertexId.of(LABEL, id),
+          0,
+          VertexId.of(LABEL, Math.max(from, id - 1)),
+          1L << 40 | id,
+          PropertyMap.EMPTY);
+    }
+    SortedMap<Integer, List<Change>> shares =
+        ring.changes().stream()
+            .collect(
+                groupingBy(
+                    change -> change.vertex().partition(PARTITIONS),
+                    TreeMap::new,
+                    Collectors.toList()));
+    shares.replaceAll((partition, changes) -> await(() -> upload(partition, changes)));
+    Statements proxy = proxies.getFirst();
+    simulation.await(
+        Fiber.submit(
+            proxy.process(),
+            () -> {
+              try (Administration administration = ((ProxyLoop) proxy.database()).administer()) {
+                return administration.commit(List.of(), shares);
+              }
+            }),
+        LIMIT);
+  }
+
+  private List<Change> upload(int partition, List<Change> changes) {
+    Store store = new Store(blobs(), StoreSettings.withMemory(1 << 20), operator);
+    try (Partition data = store.newPartition(partition, PARTITIONS)) {
+      data.commit(data.prepare(new TransactionId(1, 1), changes), 1);
+      String prefix =
+          new BucketLayout(
+                  observer.image().clusterId(), observer.image().ownerRecord().ownerEpoch())
+              .uploadPrefix(99, partition, 1);
+      ManifestEdit edit = Fiber.await(store.flush(data, 1, prefix, observer.image().catalog()));
+      return requireNonNull(edit.applyTo(Manifest.EMPTY)).segments().stream()
+          .<Change>map(ref -> ref.attachment(changes.getFirst().vertex()))
+          .toList();
+    }
+  }
+
+  private String countAt(String checkpoint) {
+    Statements proxy = proxies.getFirst();
+    return simulation.await(
+        Fiber.submit(
+            proxy.process(),
+            () -> {
+              try (var transaction =
+                  proxy
+                      .database()
+                      .begin(new TransactionOptions(true, 0, Map.of("asOf", checkpoint)))) {
+                return CalmCluster.autoCommit(
+                    transaction, "MATCH (a:A) RETURN count(a.u)", Map.of());
+              }
+            }),
+        LIMIT);
+  }
+
+  private static String linking(int step) {
+    return "MATCH (a:A) MATCH (b:A {id: a.id + %1$d}) CREATE (a)-[:E {n: %1$d}]->(b)"
+        .formatted(step);
+  }
+
+  private void link(int step) {
+    run(linking(step));
+  }
+
+  private Set<Object> rows(String statement) {
+    return Set.copyOf(run(statement));
+  }
+
+  private List<Object> run(String statement) {
+    return proxies.getFirst().await(simulation, statement, LIMIT);
+  }
+
+  private <T> T await(Supplier<T> work) {
+    return simulation.await(Fiber.submit(operator, work), LIMIT);
+  }
+}
