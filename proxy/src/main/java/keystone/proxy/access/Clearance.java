@@ -150,6 +150,16 @@ public final class Clearance {
     return principal.readsAll ? Visibility.ALL : principal.graph(catalog);
   }
 
+  /** Comes before a read that goes round {@link #open}, and may give anything that is visible. */
+  public void readsEverything(Catalog catalog) {
+    read.addLabel(ReadSpec.ANY_LABEL);
+    read.addType(ReadSpec.ANY_LABEL);
+    if (audited != null) {
+      audited.reading(Target.NODE, ReadSpec.ANY_LABEL, _ -> true, visibility(catalog));
+      audited.reading(Target.RELATIONSHIP, ReadSpec.ANY_LABEL, _ -> true, visibility(catalog));
+    }
+  }
+
   /** Starts a read of the part of a graph that the user may see. */
   public Read open(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
     read.add(spec, input);

@@ -44,6 +44,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
 
   @Override
   public Stream<ChangeEvent> after(String cursor, Shard shard) {
+    client.caller().clearance().readsEverything(client.attempt().catalog());
     // Most of its time is a wait for the archive, for which it needs no place.
     if (client.caller().lifeline().meter() instanceof TransactionMeter meter) {
       meter.stop();

@@ -264,6 +264,13 @@ final class ChangeFeedTest {
             events("[{select: 'e', changesTo: ['secret']}, {select: 'n', key: {id: 1}}]", "event"))
         .isEmpty();
     assertRefused(ALTER + "'OFF'", ErrorCode.FORBIDDEN);
+
+    OpenTransaction open = new OpenTransaction(cluster, 0, user);
+    open.run("CALL db.cdc.query('" + from + "')");
+    cluster.run(0, cluster.identityOf("root"), "DENY READ {x} ON GRAPH * TO some");
+    assertThat(open.run("RETURN 1"))
+        .as("a transaction that holds such rows")
+        .startsWith("FORBIDDEN");
   }
 
   private String events(String selectors, String result) {

@@ -53,9 +53,11 @@ record Counted(int label, @Nullable Direction direction, int type) {
   }
 
   /** The same, where no vertex lies below for a tombstone to hide. */
-int addedByEach(int vertexLabel, int tag) { return tag == ListTag.ROW_TOMBSTONE ? 0 : weightOf(vertexLabel, tag); }
+  int addedByEach(int vertexLabel, int tag) {
+    return tag == ListTag.ROW_TOMBSTONE ? 0 : weightOf(vertexLabel, tag);
+  }
 
-/** The weight of a change. A put or a delete may yet leave its vertex as it was. */
+  /** The weight of a change. A put or a delete may yet leave its vertex as it was. */
   int weightOf(Entry entry) {
     return switch (entry.kind()) {
       case Entry.PUT -> weightOf(entry.label(), ListTag.ROW);

@@ -133,7 +133,8 @@ public final class ExpectedRows {
                   Direction.OUT,
                   half.far(),
                   half.edgeId(),
-                  half.properties(), scan.starts() ? half.vertex() : null));
+                  half.properties(),
+                  scan.starts() ? half.vertex() : null));
         }
       }
     } else {
