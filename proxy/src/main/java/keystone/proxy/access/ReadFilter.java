@@ -8,7 +8,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -20,8 +19,6 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.search.Search;
-import keystone.model.search.TermQuery;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -135,13 +132,7 @@ record ReadFilter(
     Limit limit = spec.limit();
     Projection columns = spec.projection();
     return spec.with(
-        spec.filters().stream()
-            .filter(filter -> !hidden.test(filter.property()))
-            .flatMap(filter ->
-                filter.operand() instanceof Search search
-                    ? harmless(search, own)
-                    : Stream.of(filter))
-            .toList(),
+        spec.filters().stream().filter(filter -> !hidden.test(filter.property())).toList(),
         new Limit(
             limit.rows(), seen.applyAsInt(limit.orderBy()), limit.descending(), limit.stable()),
         new Projection(
@@ -150,19 +141,6 @@ record ReadFilter(
             Arrays.stream(columns.properties()).map(seen).toArray(),
             columns.wholeRows(),
             columns.countOnly()));
-  }
-
-  /** Hidden values must not choose a search's candidates, which PROFILE counts. */
-  private static Stream<Filter> harmless(Search search, Shown own) {
-    List<Integer> fields = search.properties();
-    if (!fields.stream().allMatch(field -> own.always(field) || own.never(field))) {
-      return Stream.empty();
-    }
-    TermQuery terms =
-        fields.stream().allMatch(own::never)
-            ? TermQuery.none()
-            : search.query().without(at -> own.never(fields.get(at)));
-    return Stream.of(new Search(search.type(), fields, terms).asFilter());
   }
 
   /** An entry tells that its values are in use, so it shows only if they do, on its owner. */
