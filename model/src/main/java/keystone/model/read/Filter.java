@@ -1,7 +1,6 @@
 package keystone.model.read;
 
 import java.util.List;
-import java.util.function.IntPredicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.search.Search;
@@ -31,12 +30,6 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
    */
   public static boolean seekOutliers(List<Filter> filters) {
     return !filters.isEmpty() && filters.getFirst().comparison == Comparison.MAY_DIFFER;
-  }
-
-  public boolean usesProperty(IntPredicate such) {
-    return operand instanceof Search search
-        ? search.properties().stream().anyMatch(such::test)
-        : such.test(property);
   }
 
   static Filter read(ByteReader in) {

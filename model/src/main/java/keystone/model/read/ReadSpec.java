@@ -226,7 +226,7 @@ public sealed interface ReadSpec {
       }
     }
     for (Filter filter : filters()) {
-      if (filter.usesProperty(such)) {
+      if (such.test(filter.property())) {
         return true;
       }
     }

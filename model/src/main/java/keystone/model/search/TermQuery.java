@@ -1,7 +1,6 @@
 package keystone.model.search;
 
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
@@ -42,15 +41,6 @@ public sealed interface TermQuery {
       case Has leaf -> leaves.test(leaf);
       case AllOf(var parts) -> parts.stream().allMatch(part -> part.holds(leaves));
       case AnyOf(var parts) -> parts.stream().anyMatch(part -> part.holds(leaves));
-    };
-  }
-
-  /** The query for rows that lack some fields. */
-  default TermQuery without(IntPredicate fields) {
-    return switch (this) {
-      case Has leaf -> fields.test(leaf.field) ? none() : leaf;
-      case AllOf(var parts) -> new AllOf(parts.stream().map(part -> part.without(fields)).toList());
-      case AnyOf(var parts) -> new AnyOf(parts.stream().map(part -> part.without(fields)).toList());
     };
   }
 
