@@ -119,7 +119,7 @@ final class RebuildCommand implements Callable<Integer> {
     }
     if (!catalog.uniques().isEmpty()) {
       out.printf(
-          "Unique constraints are built again, and one that meets a duplicate is dropped. Afterwards look for %s.%n",
+          "Constraints are built again, and one that no longer holds is dropped. Afterwards look for %s.%n",
           catalog.declaredUniques().stream().map(Unique::name).toList());
     }
     if (catalog.feed().isOn()) {

@@ -5,8 +5,6 @@ import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
-import keystone.model.io.ByteReader;
-import keystone.model.io.ByteWriter;
 
 /**
  * How a vertex has labels beside the one in its id, which is called its identifying label.
@@ -29,17 +27,7 @@ public final class LabelMarks {
   private LabelMarks() {}
 
   /** A mark that has a token. */
-  public record Mark(int property, int carrier, String label) {
-    public static Mark read(ByteReader in) {
-      return new Mark(in.readVarInt(), in.readVarInt(), in.readString());
-    }
-
-    public void write(ByteWriter out) {
-      out.writeVarInt(property);
-      out.writeVarInt(carrier);
-      out.writeString(label);
-    }
-  }
+  public record Mark(int property, int carrier, String label) {}
 
   /** The name of a mark. The carrier of vertices that were created without a label is empty. */
   public static String name(String carrier, String label) {

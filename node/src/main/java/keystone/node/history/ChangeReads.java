@@ -57,7 +57,7 @@ final class ChangeReads {
             node,
             uploads,
             HistoryUploads.layoutOf(agent.image()),
-            request.marks(),
+            request.ends(),
             request.verdicts());
     capturing
         .computeIfAbsent(request.id(), _ -> new Duty(node.loop()))

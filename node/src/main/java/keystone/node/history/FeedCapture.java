@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import keystone.model.TransactionId;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteWriter;
 import keystone.node.replica.NodeParts;
 import keystone.store.history.HistoryLayout;
@@ -14,6 +13,7 @@ import keystone.store.partition.Partition;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.ChangesReply;
+import keystone.wire.history.EndProperties;
 import keystone.wire.history.FeedRecord;
 
 /**
@@ -24,7 +24,7 @@ final class FeedCapture {
   private final NodeParts node;
   private final HistoryUploads uploads;
   private final HistoryLayout layout;
-  private final PartitionCapture.Marks marks;
+  private final EndProperties ends;
   private final LocalReads reads;
   private final List<Output> outputs = new ArrayList<>();
   private long heldBytes;
@@ -43,7 +43,7 @@ final class FeedCapture {
       this.after = after;
       this.chunk = chunk;
       files = new ArrayList<>(chunk.spills());
-      capture = new PartitionCapture(data, node.replicas().count(), marks, reads, this::add);
+      capture = new PartitionCapture(data, node.replicas().count(), ends, reads, this::add);
     }
 
     void add(FeedRecord record) {
@@ -71,17 +71,17 @@ final class FeedCapture {
     }
   }
 
-  /** Takes the marks of a catalog that is no older than any of the commits. */
+  /** Takes the ends' properties by a catalog that is no older than any of the commits. */
   FeedCapture(
       NodeParts node,
       HistoryUploads uploads,
       HistoryLayout layout,
-      List<LabelMarks.Mark> marks,
+      EndProperties ends,
       Map<TransactionId, Long> verdicts) {
     this.node = node;
     this.uploads = uploads;
     this.layout = layout;
-    this.marks = PartitionCapture.Marks.of(marks);
+    this.ends = ends;
     this.reads = new LocalReads(node.store().newReader(), verdicts);
   }
 

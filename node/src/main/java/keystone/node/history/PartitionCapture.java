@@ -1,7 +1,5 @@
 package keystone.node.history;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -11,14 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.ToIntBiFunction;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteWriter;
@@ -29,6 +24,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.store.partition.Partition;
+import keystone.wire.history.EndProperties;
 import keystone.wire.history.FeedKey.Kind;
 import keystone.wire.history.FeedRecord;
 import keystone.wire.history.FeedRecord.EdgePart;
@@ -48,30 +44,12 @@ final class PartitionCapture {
 
   private final Partition data;
   private final int partitionCount;
-  private final Marks marks;
+  private final EndProperties ends;
   private final LocalReads reads;
   private final Consumer<FeedRecord> sink;
   private final Map<VertexId, Change> earlierInVersion = new HashMap<>();
   private long version;
   private int unfinishedReads;
-
-  /** The label marks that exist, in ascending order, and the labels whose vertices can have one. */
-  record Marks(int[] properties, Set<Integer> carriers) {
-    static Marks of(List<LabelMarks.Mark> all) {
-      return new Marks(
-          all.stream().mapToInt(LabelMarks.Mark::property).toArray(),
-          all.stream().map(LabelMarks.Mark::carrier).collect(toSet()));
-    }
-
-    /** Those that are set, given the value at each position. */
-    PropertyMap among(IntFunction<@Nullable Object> values) {
-      @Nullable Object[] found = new Object[properties.length];
-      for (int at = 0; at < found.length; at++) {
-        found[at] = values.apply(at);
-      }
-      return PropertyMap.EMPTY.patched(new PropertyMap(properties, found));
-    }
-  }
 
   private interface RowUse {
     /** Takes the row at a position of what was asked for, or null if there was none. */
@@ -81,12 +59,12 @@ final class PartitionCapture {
   PartitionCapture(
       Partition data,
       int partitionCount,
-      Marks marks,
+      EndProperties ends,
       LocalReads reads,
       Consumer<FeedRecord> sink) {
     this.data = data;
     this.partitionCount = partitionCount;
-    this.marks = marks;
+    this.ends = ends;
     this.reads = reads;
     this.sink = sink;
   }
@@ -170,15 +148,17 @@ final class PartitionCapture {
     }
   }
 
-  /** Each half tells its own vertex's second labels: those before a delete, and otherwise after. */
+  /**
+   * Each half tells its own vertex's labels and keys: those before a delete, and otherwise after.
+   */
   private void captureEnds(TransactionChanges transaction) {
     List<Change.EdgeChange> halves =
         transaction.halves().stream()
-            .filter(half -> marks.carriers.contains(half.vertex().label()))
+            .filter(half -> ends.labels().contains(half.vertex().label()))
             .toList();
     readVertices(
         halves.stream().map(Change::vertex).toList(),
-        new Projection(false, false, marks.properties, false, false),
+        new Projection(false, false, ends.tokens(), false, false),
         (position, before) -> {
           Change.EdgeChange half = halves.get(position);
           PropertyMap row =
@@ -186,12 +166,12 @@ final class PartitionCapture {
                   ? before
                   : TransactionChanges.apply(transaction.rows().get(half.vertex()), before);
           PropertyMap own =
-              row == null ? PropertyMap.EMPTY : marks.among(at -> row.get(marks.properties[at]));
+              row == null ? PropertyMap.EMPTY : ends.among(at -> row.get(ends.tokens()[at]));
           if (own.size() > 0) {
             addEdgePart(
                 transaction,
                 half,
-                half.direction() == Direction.OUT ? EdgePart.START_MARKS : EdgePart.END_MARKS,
+                half.direction() == Direction.OUT ? EdgePart.START : EdgePart.END,
                 own::write);
           }
         });
@@ -306,6 +286,6 @@ final class PartitionCapture {
   private PropertyMap rowOf(Rows rows, int row) {
     return rows.propertyCount() == 0
         ? rows.wholeRows().get(row)
-        : marks.among(at -> rows.property(at).get(row));
+        : ends.among(at -> rows.property(at).get(row));
   }
 }

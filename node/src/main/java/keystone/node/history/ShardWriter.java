@@ -88,7 +88,7 @@ final class ShardWriter {
                     id,
                     left.source.process(),
                     order.through(),
-                    order.marks(),
+                    order.ends(),
                     left.cursors,
                     left.verdicts)));
   }

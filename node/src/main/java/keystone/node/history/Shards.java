@@ -8,12 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.LabelMarks;
 import keystone.runtime.Fiber;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
 import keystone.wire.history.ChangeFileRef;
+import keystone.wire.history.EndProperties;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.ReadChanges;
 import keystone.wire.history.ShardOrder;
@@ -34,8 +34,7 @@ final class Shards {
       ClusterImage image,
       List<Placement> partitions,
       long after) {
-    List<LabelMarks.Mark> marks =
-        LabelMarks.all(image.catalog().labels(), image.catalog().properties());
+    EndProperties ends = EndProperties.of(image.catalog());
     int count = partitions.size();
     int shards = Math.min(count, Math.ceilDiv(image.nodes().size(), NODES_A_SHARD));
     List<CompletableFuture<ShardOrder.Reply>> orders =
@@ -58,7 +57,7 @@ final class Shards {
                             after,
                             now.version(),
                             now.decisions(),
-                            marks,
+                            ends,
                             sources)))
             .toList();
     List<ChangeFileRef> files = new ArrayList<>();

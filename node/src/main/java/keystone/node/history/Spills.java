@@ -7,8 +7,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
 import keystone.directory.client.NodeAgent;
-import keystone.model.catalog.Catalog;
-import keystone.model.catalog.LabelMarks;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
@@ -20,6 +18,7 @@ import keystone.store.manifest.ManifestEdit;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.ChangesReply;
+import keystone.wire.history.EndProperties;
 import keystone.wire.history.HistoryBounds;
 
 /**
@@ -119,14 +118,9 @@ public final class Spills {
 
   private ChangesReply.Chunk withFeedRecords(
       HistoryLayout layout, Copy copy, long after, ChangesReply.Chunk chunk) {
-    Catalog catalog = agent.image().catalog();
+
     FeedCapture capture =
-        new FeedCapture(
-            node,
-            uploads,
-            layout,
-            LabelMarks.all(catalog.labels(), catalog.properties()),
-            Map.of());
+        new FeedCapture(node, uploads, layout, EndProperties.of(agent.image().catalog()), Map.of());
     capture.add(copy.data(), after, chunk);
     ChangesReply.Chunk captured = capture.finish().getFirst();
     if (captured.through() == after) {

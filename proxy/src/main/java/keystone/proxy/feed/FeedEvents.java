@@ -30,7 +30,7 @@ public final class FeedEvents {
   private final FeedAccess access;
   private final Function<Catalog, Visibility> visibility;
   private final FeedRecords records;
-  private final Map<FeedKey, PropertyMap> endMarks = new HashMap<>();
+  private final Map<FeedKey, PropertyMap> ends = new HashMap<>();
   private Cursor cursor;
   private @Nullable Origin origin;
   private Map<String, @Nullable Object> metadata = Map.of();
@@ -123,19 +123,19 @@ public final class FeedEvents {
   }
 
   private ChangeEvent.@Nullable Subject takeEdgePart(FeedKey key, ByteReader body) {
-    FeedKey start = FeedRecord.EdgePart.START_MARKS.beside(key);
-    FeedKey end = FeedRecord.EdgePart.END_MARKS.beside(key);
-    // An update that changed nothing has left its marks, and no rows.
-    endMarks.keySet().retainAll(List.of(start, end));
+    FeedKey start = FeedRecord.EdgePart.START.beside(key);
+    FeedKey end = FeedRecord.EdgePart.END.beside(key);
+    // An update that changed nothing has left its ends, and no rows.
+    ends.keySet().retainAll(List.of(start, end));
     if (key.equals(start) || key.equals(end)) {
-      endMarks.put(key, PropertyMap.read(body));
+      ends.put(key, PropertyMap.read(body));
       return null;
     }
     return eventAt(key)
         .of(
             FeedRecord.Edge.read(body),
-            endMarks.getOrDefault(start, PropertyMap.EMPTY),
-            endMarks.getOrDefault(end, PropertyMap.EMPTY),
+            ends.getOrDefault(start, PropertyMap.EMPTY),
+            ends.getOrDefault(end, PropertyMap.EMPTY),
             requireNonNull(origin));
   }
 

@@ -2,16 +2,20 @@ package keystone.proxy.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Feed;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.catalog.WriteScope;
 import keystone.model.value.ElementIds;
 import keystone.query.graph.ChangeEvent;
@@ -53,6 +57,7 @@ record Subjects(Catalog catalog, Visibility visibility) {
         : new ChangeEvent.OfRelationship(
             ElementIds.ofEdge(edge.id()),
             catalog.types().name(edge.type()),
+            keysOf(true, edge.type(), requireNonNull(before != null ? before : after)),
             node(edge.start(), start, origin),
             node(edge.end(), end, origin),
             before,
@@ -97,12 +102,36 @@ record Subjects(Catalog catalog, Visibility visibility) {
   private ChangeEvent.Node node(VertexId vertex, State state, Origin origin) {
     Map<String, Object> key = keyOf(vertex, origin, _ -> true);
     boolean isHidden = !state.properties().keySet().containsAll(key.keySet());
+    Map<String, List<Map<String, Object>>> keys = new LinkedHashMap<>();
+    if (!key.isEmpty() && !isHidden) {
+      keys.put(catalog.labels().name(vertex.label()), List.of(key));
+    }
+    for (String label : state.labels()) {
+      List<Map<String, Object>> further = keysOf(false, catalog.labels().token(label), state);
+      if (!further.isEmpty()) {
+        keys.merge(
+            label, further, (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
+      }
+    }
     return new ChangeEvent.Node(
         isHidden ? ElementIds.opaque(vertex, catalog.idSecret()) : ElementIds.of(vertex),
         state.labels(),
-        key.isEmpty() || isHidden
-            ? Map.of()
-            : Map.of(catalog.labels().name(vertex.label()), List.of(key)));
+        keys);
+  }
+
+  /** The values of each key constraint of a label or type, where all of them show. */
+  private List<Map<String, Object>> keysOf(boolean onEdges, int labelOrType, State state) {
+    List<Map<String, Object>> keys = new ArrayList<>(0);
+    for (Unique constraint : Feed.keyConstraints(catalog, onEdges)) {
+      List<String> names =
+          constraint.properties().stream().map(catalog.properties()::name).toList();
+      if (constraint.label() == labelOrType && state.properties().keySet().containsAll(names)) {
+        Map<String, Object> key = new LinkedHashMap<>(state.properties());
+        key.keySet().retainAll(names);
+        keys.add(key);
+      }
+    }
+    return keys;
   }
 
   private Map<String, Object> keyOf(VertexId vertex, Origin origin, IntPredicate shown) {

@@ -42,7 +42,7 @@ public record ChangeEvent(
     }
   }
 
-  /** How a vertex is named. Its key, if it has one, is listed under its label. */
+  /** How a vertex is named. Its keys are listed by label. */
   public record Node(
       String elementId, List<String> labels, Map<String, List<Map<String, Object>>> keys) {}
 
@@ -68,6 +68,7 @@ public record ChangeEvent(
   public record OfRelationship(
       String elementId,
       String type,
+      List<Map<String, Object>> keys,
       Node start,
       Node end,
       @Nullable State before,

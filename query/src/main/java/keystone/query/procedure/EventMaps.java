@@ -1,7 +1,6 @@
 package keystone.query.procedure;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keystone.model.catalog.Feed;
@@ -21,7 +20,7 @@ final class EventMaps {
       case ChangeEvent.OfRelationship change -> {
         map.put("elementId", change.elementId());
         map.put("type", change.type());
-        map.put("keys", List.of());
+        map.put("keys", change.keys());
         map.put("start", of(change.start()));
         map.put("end", of(change.end()));
       }

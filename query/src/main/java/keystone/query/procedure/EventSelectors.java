@@ -107,7 +107,7 @@ final class EventSelectors {
             change -> test.test(field.equals("start") ? change.start() : change.end()));
       }
       default -> {
-        // A vertex has its labels either before its change or after it. No edge has a key.
+        // A vertex has its labels either before its change or after it.
         Predicate<ChangeEvent.Node> test = ofNode(field, value);
         yield subject ->
             subject instanceof OfNode(ChangeEvent.Node node, _, State after)
@@ -115,7 +115,9 @@ final class EventSelectors {
                     || test.test(
                         new ChangeEvent.Node(
                             node.elementId(), orNothing(after).labels(), node.keys()))
-                : value.equals(Map.of());
+                : subject instanceof OfRelationship edge
+                    && value instanceof Map<?, ?> key
+                    && hasKey(edge.keys().stream(), key);
       }
     };
   }
@@ -130,11 +132,7 @@ final class EventSelectors {
       }
       default -> {
         Map<?, ?> key = map(field, value);
-        yield node ->
-            key.isEmpty()
-                || node.keys().values().stream()
-                    .flatMap(List::stream)
-                    .anyMatch(own -> includes(own, key));
+        yield node -> hasKey(node.keys().values().stream().flatMap(List::stream), key);
       }
     };
   }
@@ -160,6 +158,10 @@ final class EventSelectors {
 
   private static State orNothing(@Nullable State state) {
     return Objects.requireNonNullElse(state, State.NOTHING);
+  }
+
+  private static boolean hasKey(Stream<Map<String, Object>> keys, Map<?, ?> wanted) {
+    return wanted.isEmpty() || keys.anyMatch(own -> includes(own, wanted));
   }
 
   private static boolean includes(Map<?, ?> own, Map<?, ?> wanted) {

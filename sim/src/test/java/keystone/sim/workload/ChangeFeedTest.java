@@ -223,6 +223,19 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void keysIncludeThoseOfSeveralPropertiesAndThoseOfEdges() {
+    run("CREATE CONSTRAINT FOR (c:Card) REQUIRE (c.bank, c.number) IS KEY");
+    run("CREATE CONSTRAINT FOR ()-[h:HOLDS]-() REQUIRE h.ref IS KEY");
+    run("CREATE (:Card {bank: 1, number: 2, other: 3})");
+    run("MATCH (a:A {id: 1}), (c:Card) CREATE (a)-[:HOLDS {ref: 7, other: 3}]->(c)");
+
+    assertThat(events("[{select: 'n', key: {bank: 1, number: 2}}]", "event.keys"))
+        .isEqualTo("[{Card=[{bank=1, number=2}]}]");
+    assertThat(events("[{select: 'r', key: {ref: 7}}]", "event.keys, event.end.keys"))
+        .isEqualTo("[[{ref=7}], {Card=[{bank=1, number=2}]}]");
+  }
+
+  @Test
   void anExpiryIsOneEventForThoseWhoAsk() {
     run("CREATE (:B)");
     run("CALL keystone.expireBefore('E', 'at', 5)");

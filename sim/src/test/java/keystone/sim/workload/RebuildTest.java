@@ -25,6 +25,7 @@ import keystone.directory.client.HistoryClient;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
+import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
 import keystone.node.history.Rebuild;
 import keystone.node.replica.HistorySettings;
@@ -87,6 +88,7 @@ final class RebuildTest {
     run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY");
     run("CREATE CONSTRAINT u FOR (a:A) REQUIRE a.u IS UNIQUE");
     run("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+    run("CREATE CONSTRAINT typed FOR (a:A) REQUIRE a.u IS :: INTEGER");
     run("UNWIND range(0, 39) AS id CREATE (:A {id: id, u: id})");
     run("CALL keystone.checkpoint('early')");
     link(1);
@@ -134,7 +136,9 @@ final class RebuildTest {
     assertThatThrownBy(() -> run("CALL db.cdc.query('" + cursor + "')"))
         .hasMessageContaining("change identifier");
 
-    run("CALL db.awaitIndexes()");
+    simulation.runUntil(
+        () -> observer.image().catalog().uniques().stream().allMatch(Unique::isReady), LIMIT);
+    assertThat(run("SHOW CONSTRAINTS YIELD name")).contains("u", "typed");
     assertThat(
             run("CALL keystone.checkConstraint('u') YIELD missing, stray RETURN missing + stray"))
         .containsExactly(0L);

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * What one partition knows of an event (D2). It is stored as its fields in order.
  *
  * @param partition that of the vertex, or of the edge's start, which decides the event's shard
- * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, or the label marks of an
- *     edge's end
+ * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, or the {@link
+ *     EndProperties} of an edge's end
  */
 public record FeedRecord(FeedKey key, int partition, byte[] body) {
-  /** The records of one edge's event, in their order. An end with no second label has none. */
+  /** The records of one edge's event, in their order. An end with nothing to tell has none. */
   public enum EdgePart {
-    START_MARKS,
-    END_MARKS,
+    START,
+    END,
     ROWS;
 
     private static final EdgePart[] ALL = values();

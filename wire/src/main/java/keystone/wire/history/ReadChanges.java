@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import keystone.model.TransactionId;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
@@ -14,14 +13,14 @@ import keystone.wire.storage.StorageTags;
  * Asks a node for the transactions that have committed in some of its copies (A1).
  *
  * @param process the one that may answer
- * @param marks those of the catalog at the last version
+ * @param ends those of the catalog at the last version
  * @param verdicts the commit versions of transactions that an earlier answer listed as pending
  */
 public record ReadChanges(
     long id,
     long process,
     long through,
-    List<LabelMarks.Mark> marks,
+    EndProperties ends,
     List<Cursor> cursors,
     Map<TransactionId, Long> verdicts)
     implements Message {
@@ -48,7 +47,7 @@ public record ReadChanges(
         in.readLong(),
         in.readLong(),
         in.readVarLong(),
-        in.readList(LabelMarks.Mark::read),
+        EndProperties.read(in),
         in.readList(Cursor::read),
         in.readList(from -> Map.entry(TransactionId.read(from), from.readVarLong())).stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
@@ -59,7 +58,7 @@ public record ReadChanges(
     out.writeLong(id);
     out.writeLong(process);
     out.writeVarLong(through);
-    out.writeList(marks, LabelMarks.Mark::write);
+    ends.write(out);
     out.writeList(cursors, Cursor::write);
     out.writeList(
         verdicts.entrySet(),

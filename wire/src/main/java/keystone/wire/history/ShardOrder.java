@@ -1,7 +1,6 @@
 package keystone.wire.history;
 
 import java.util.List;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
@@ -15,7 +14,7 @@ import keystone.wire.storage.StorageTags;
  * @param process the one that may obey
  * @param ownerEpoch the bucket's, at the epoch's end
  * @param decisions those that were unfinished there
- * @param marks those of the catalog there
+ * @param ends those of the catalog there
  */
 public record ShardOrder(
     long id,
@@ -24,7 +23,7 @@ public record ShardOrder(
     long after,
     long through,
     Decisions decisions,
-    List<LabelMarks.Mark> marks,
+    EndProperties ends,
     List<Source> sources)
     implements Message {
   /** A node's process, and the copies to read from it. They were in sync at the epoch's end. */
@@ -74,7 +73,7 @@ public record ShardOrder(
         in.readVarLong(),
         in.readVarLong(),
         Decisions.read(in),
-        in.readList(LabelMarks.Mark::read),
+        EndProperties.read(in),
         in.readList(from ->
             new Source(
                 Address.read(from), from.readLong(), from.readList(ReadChanges.Cursor::read))));
@@ -88,7 +87,7 @@ public record ShardOrder(
     out.writeVarLong(after);
     out.writeVarLong(through);
     decisions.write(out);
-    out.writeList(marks, LabelMarks.Mark::write);
+    ends.write(out);
     out.writeList(
         sources,
         (source, to) -> {
