@@ -14,6 +14,7 @@ import keystone.model.io.ByteWriter;
 import keystone.runtime.Checked;
 import keystone.runtime.Disk;
 import keystone.runtime.FileDisk;
+import keystone.runtime.Preallocation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,7 @@ final class LogFiles implements AutoCloseable {
     if (tail == null || tailBytes >= FILE_BYTES) {
       close();
       tail = disk.open(name(firstIndex));
-      tail.write(0, ByteBuffer.allocate(FILE_BYTES));
+      Preallocation.extend(tail, FILE_BYTES);
       tailBytes = 0;
       offsets.put(firstIndex, new ArrayList<>());
     }

@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 import keystone.model.VertexHash;
 import keystone.runtime.Disk;
+import keystone.runtime.Preallocation;
 
 /**
  * One file of the write-ahead log, named {@code wal-<number>}. Little-endian:
@@ -61,10 +62,7 @@ final class WalFile {
       if (spare.size() > sizeBytes) {
         spare.truncate(sizeBytes);
       }
-      byte[] zeros = new byte[Math.min(IO_BYTES, sizeBytes)];
-      for (long at = spare.size(); at < sizeBytes; at += zeros.length) {
-        spare.write(at, ByteBuffer.wrap(zeros, 0, (int) Math.min(zeros.length, sizeBytes - at)));
-      }
+      Preallocation.extend(spare, sizeBytes);
       byte[] bytes = new byte[HEADER_BYTES];
       ByteBuffer header = littleEndian(bytes);
       header.putInt(MAGIC).putInt(VERSION).putLong(number).putLong(salt);
