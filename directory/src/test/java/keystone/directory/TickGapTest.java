@@ -3,7 +3,12 @@ package keystone.directory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.ProxySession;
+import keystone.model.TransactionId;
 import keystone.simkit.SimNetwork.Uplink;
 import keystone.simkit.SimProcess;
 import keystone.wire.directory.Tick;
@@ -45,6 +50,30 @@ final class TickGapTest {
 
     assertThat(Math.round(1000.0 / ticks)).isEqualTo(gapMillis);
     assertThat(unanswered).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 6", "2, 3"})
+  void aLoneBusyProxyCommitsInEverySecondPeriod(int proxies, int gapMillis) {
+    for (int i = 1; i < proxies; i++) {
+      cluster.startProxy("other-" + i, () -> Long.MAX_VALUE);
+    }
+    cluster.simulation.setMaxTurnNanos(10_000);
+    ProxySession session = cluster.startProxy("busy", () -> Long.MAX_VALUE);
+    SimProcess process = cluster.process("busy");
+    process.imagineCrowd(MILLISECONDS.toNanos(100));
+    askForASecond(session);
+    List<CommitOutcome> outcomes = new ArrayList<>();
+
+    for (int millis = 0; millis < 1000; millis++) {
+      TransactionId id = new TransactionId(session.latest().session(), millis);
+      process.execute(() -> session.commit(id, 0, outcomes::add));
+      cluster.runMillis(1);
+    }
+    cluster.runMillis(30);
+
+    assertThat(outcomes).hasSize(1000).hasOnlyElementsOfType(CommitOutcome.Committed.class);
+    assertThat(Math.round(1000.0 / Set.copyOf(outcomes).size())).isEqualTo(gapMillis);
   }
 
   private void askForASecond(ProxySession session) {

@@ -58,6 +58,9 @@ public final class ProxySession {
   private static final TickLane.Pace WORK =
       new TickLane.Pace(MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
 
+  /** An entry costs the members several times what a version does: journal/directory-cost.md. */
+  private static final int PERIODS_PER_ENTRY = 2;
+
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
   private final Loop loop;
@@ -113,7 +116,7 @@ public final class ProxySession {
         new TickLane(
             loop, 0, VERSIONS, link::roundTripNanos, this::tickAllowedAfter, this::askVersion);
     work =
-        new TickLane(loop, 1, WORK, link::roundTripNanos, this::tickAllowedAfter, this::sendWork);
+        new TickLane(loop, 1, WORK, link::roundTripNanos, this::workAllowedAfter, this::sendWork);
     loop.execute(() -> {
       nonce = loop.random().nextLong();
       sendWork();
@@ -240,6 +243,13 @@ public final class ProxySession {
   /** The packets to spare are the leader's, which answers each lane of every proxy. */
   private long tickAllowedAfter(long lastNanos) {
     return gap.after(lastNanos, 2 * proxies, 2 * proxies);
+  }
+
+  /** Several proxies would fill each other's gaps, so that waiting would save no entry. */
+  private long workAllowedAfter(long lastNanos) {
+    return proxies == 1
+        ? gap.afterPeriods(lastNanos, PERIODS_PER_ENTRY)
+        : tickAllowedAfter(lastNanos);
   }
 
   private void askVersion() {
