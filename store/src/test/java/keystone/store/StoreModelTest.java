@@ -17,6 +17,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.partition.Layer;
 import keystone.store.partition.Prepared;
 import keystone.store.read.ReadLimits;
 import keystone.store.segment.ListTag;
@@ -29,6 +30,7 @@ import keystone.store.testing.ModelGraph;
 import keystone.store.testing.RandomData;
 import keystone.store.testing.RandomReads;
 import keystone.store.testing.TestStore;
+import keystone.store.tier.PartialLoads;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,12 +60,29 @@ class StoreModelTest {
     return LongStream.range(0, Long.getLong("store.seeds", 80));
   }
 
+  static LongStream fewerSeeds() {
+    return seeds().filter(seed -> seed % 4 == 0);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void agreesWithTheModel(long seed) {
     History history = new History(new RandomData(seed * 0x9E3779B97F4A7C15L));
     for (int step = 0; step < STEPS; step++) {
       history.step();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void agreesWithTheModelWhileSegmentsArePartlyResident(long seed) {
+    History history = new History(new RandomData(~seed * 0x9E3779B97F4A7C15L));
+    history.test.store.borrow(1L << 30);
+    for (int step = 0; step < STEPS / 2; step++) {
+      history.step();
+      for (Layer layer : history.test.partition.view().layers()) {
+        PartialLoads.omitSomeLists(layer.segment(), history.data.random);
+      }
     }
   }
 

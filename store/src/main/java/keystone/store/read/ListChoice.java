@@ -3,6 +3,7 @@ package keystone.store.read;
 import java.util.Arrays;
 import keystone.model.Direction;
 import keystone.model.read.ReadSpec;
+import keystone.store.segment.ListMask;
 import keystone.store.segment.ListTag;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,18 @@ record ListChoice(boolean outgoing, boolean incoming, int @Nullable [] fixedTags
   /** The one list that is read, or {@link ListTag#ALL}. */
   int onlyTag() {
     return fixedTags != null && fixedTags.length == 1 ? fixedTags[0] : ListTag.ALL;
+  }
+
+  /** As a {@link ListMask}. */
+  long mask() {
+    if (fixedTags == null) {
+      return (outgoing ? ListMask.OUTGOING : 0) | (incoming ? ListMask.INCOMING : 0);
+    }
+    long mask = 0;
+    for (int tag : fixedTags) {
+      mask |= ListMask.of(tag);
+    }
+    return mask;
   }
 
   /** Whether a tag names edges in a wanted direction. */

@@ -17,6 +17,7 @@ import keystone.store.memory.EntryEncoder;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.Visibility;
 import keystone.store.partition.Partition;
+import keystone.store.segment.ListMask;
 import keystone.store.tier.Fetches;
 import keystone.store.tier.Tiers;
 import keystone.wire.storage.Read;
@@ -59,6 +60,7 @@ public final class PartitionReader {
   private final int[] selection = new int[Chunk.MAX_ROWS];
   private final Function<Throwable, Reason> reasons = this::reasonFor;
   private long reads;
+  private long firstAttempts;
   private long failures;
 
   /** Adds the reads that it serves, several at a time, to {@code readCount}. */
@@ -89,7 +91,9 @@ public final class PartitionReader {
       attempt = newAttempt(task, fetches, sampled);
       attempt.run();
     }
-    task.attempts++;
+    if (task.attempts++ == 0 && ++firstAttempts % READS_PER_HEAT_SAMPLE == 0) {
+      sampleLists(task, fetches);
+    }
     task.partial = attempt.partial();
     if (fetches.wantedCount() == 0) {
       fetches.releaseRoom();
@@ -117,6 +121,14 @@ public final class PartitionReader {
       readCount.add(READS_PER_HEAT_SAMPLE);
     }
     return sampled;
+  }
+
+  private void sampleLists(ReadTask task, Fetches fetches) {
+    ReadSpec spec = task.request.spec();
+    if (!spec.isScan()) {
+      long lists = spec instanceof ReadSpec.Expand hop ? ListChoice.of(hop).mask() : ListMask.ROWS;
+      tiers.listHeat().sample(lists, task.partitions.length, fetches.youngPages());
+    }
   }
 
   private ReadAttempt newAttempt(ReadTask task, Fetches fetches, boolean sampled) {

@@ -23,6 +23,7 @@ final class VertexLayers {
 
   private final ReadContext context;
   private final ListChoice lists;
+  private final long listMask;
   private Found[] found = new Found[8];
   private Segment[] segments = NO_SEGMENTS;
   private int count;
@@ -37,6 +38,7 @@ final class VertexLayers {
   VertexLayers(ReadContext context, ListChoice lists) {
     this.context = context;
     this.lists = lists;
+    listMask = lists.mask();
   }
 
   /**
@@ -51,7 +53,7 @@ final class VertexLayers {
     int list = lists.onlyTag();
     long name = ResidentRecords.nameOf(vertex.hash(), list);
     for (int position = 0, end = endOf(stack, filter); position < end; position++) {
-      ResidentRecords resident = segments[position].resident();
+      ResidentRecords resident = segments[position].residentWith(listMask);
       if (resident == null
           ? isWorthFetching(segments[position], filter, true)
           : list == ListTag.ALL ? mayHaveAny(resident, vertex) : resident.mayHave(name)) {
@@ -124,7 +126,7 @@ final class VertexLayers {
       end = stack.firstOld();
     }
     while (end > 0
-        && (segments[end - 1].resident() == null || segments[end - 1].isOld())
+        && (segments[end - 1].residentWith(listMask) == null || segments[end - 1].isOld())
         && !isWorthFetching(segments[end - 1], filter, false)) {
       end--;
     }

@@ -5,6 +5,7 @@ import static keystone.model.io.ByteWriter.varIntBytes;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -79,11 +80,11 @@ public final class VertexRecord {
     out.writeRaw(payloads.array(), 0, payloads.size());
   }
 
-  /** Copies the entries and payloads of one row or list with its tombstones, or of all parts. */
-  public void copyParts(int list, ByteWriter directory, ByteWriter payloads) {
+  /** Copies the entries and payloads of the parts whose tags pass. */
+  public void copyParts(IntPredicate tags, ByteWriter directory, ByteWriter payloads) {
     rewind();
     for (int entryStart = position; next(); entryStart = position) {
-      if (list == ListTag.ALL || ListTag.listOf(tag) == list) {
+      if (tags.test(tag)) {
         directory.writeRaw(data, entryStart, position - entryStart);
         payloads.writeRaw(data, payloadStart, payloadEnd - payloadStart);
       }
@@ -217,8 +218,12 @@ public final class VertexRecord {
     return code == FRAMED;
   }
 
+  public int payloadBytes() {
+    return payloadEnd - payloadStart;
+  }
+
   public ByteReader payload() {
-    return new ByteReader(data, payloadStart, payloadEnd - payloadStart);
+    return new ByteReader(data, payloadStart, payloadBytes());
   }
 
   /** The part's first chunk, which is its only one unless it is framed. Not for long lists. */

@@ -12,6 +12,7 @@ import keystone.store.page.Footer;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
 import keystone.store.segment.BlockIndex;
+import keystone.store.segment.ListMask;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
@@ -34,6 +35,7 @@ public final class Fetches {
   private long wantedBytes;
   private long heldBytes;
   private long keptRoomBytes;
+  private int youngPages;
   private boolean isRefused;
   private @Nullable HeldPieces held;
   private @Nullable Throwable failure;
@@ -72,7 +74,7 @@ public final class Fetches {
    * @param list the only row or list that the caller will look at, or {@link ListTag#ALL}
    */
   public boolean record(Segment segment, VertexKey vertex, int list, VertexRecord record) {
-    ResidentRecords resident = segment.resident();
+    ResidentRecords resident = segment.residentWith(ListMask.of(list));
     return resident != null
         ? (list == ListTag.ALL || resident.mayHave(ResidentRecords.nameOf(vertex.hash(), list)))
             && resident.find(vertex, record)
@@ -95,6 +97,11 @@ public final class Fetches {
   /** What earlier rounds of {@link #loadIfRoom} have fetched. */
   public long heldBytes() {
     return heldBytes;
+  }
+
+  /** How often a page of a young segment has been asked for, other than by a scan. */
+  public int youngPages() {
+    return youngPages;
   }
 
   /** Whether all that is wanted is of young segments, as for a warm query that lacks its window. */
@@ -236,6 +243,7 @@ public final class Fetches {
 
   private @Nullable ByteReader page(
       StoredObject object, long offset, int pageBytes, boolean worthCaching) {
+    youngPages += worthCaching && object.isYoung() ? 1 : 0;
     ByteReader atHand = blockAtHand(object, offset, pageBytes);
     if (atHand != null) {
       return atHand;

@@ -71,9 +71,13 @@ public final class Heat {
     level = savedLevel;
   }
 
+  /** A level after one more round. */
+  static double next(double level, long samples) {
+    return level * DECAY_PER_ROUND + (double) samples;
+  }
+
   void endRound() {
-    double before = level;
-    level = before * DECAY_PER_ROUND + samples;
+    level = next(level, samples);
     samples = 0;
     favoured = false;
   }

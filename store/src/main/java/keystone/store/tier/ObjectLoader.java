@@ -1,7 +1,6 @@
 package keystone.store.tier;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import keystone.blob.BlobException;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
@@ -75,7 +75,7 @@ final class ObjectLoader {
     CompletableFuture<Void> done = new CompletableFuture<>();
     Runnable task = () -> footers.offer(object, footerOf(object, written, urgency));
     unfinished.incrementAndGet();
-    submit(true, written, () -> attempt(object, done, task));
+    submit(true, !written.isEmpty(), () -> attempt(object, done, task));
     return done;
   }
 
@@ -87,20 +87,22 @@ final class ObjectLoader {
   }
 
   /**
-   * Reads the footer and the body. The receiver is given the body, or null after a failure.
+   * Reads the footer, and lets the receiver ask for the body's slabs, in order and in a fiber.
    *
    * @param due completes when the load may join the queue
+   * @param onEnd runs after a failure too
    */
   CompletableFuture<Void> load(
       StoredObject object,
       List<byte[]> written,
       CompletableFuture<Void> due,
-      Consumer<byte @Nullable [][]> receiver) {
-    Load load = new Load(object, written, receiver);
+      Consumer<IntFunction<byte[]>> receiver,
+      Runnable onEnd) {
+    Load load = new Load(object, written, receiver, onEnd);
     loads.put(object, load);
     load.done.thenRun(() -> loads.remove(object, load));
     unfinished.incrementAndGet();
-    due.thenRun(() -> submit(false, written, load));
+    due.thenRun(() -> submit(false, !written.isEmpty() || load.held != null, load));
     return load.done;
   }
 
@@ -130,12 +132,20 @@ final class ObjectLoader {
   private final class Load implements Runnable {
     final StoredObject object;
     final List<byte[]> written;
-    final Consumer<byte @Nullable [][]> receiver;
+    final byte @Nullable [][] held;
+    final Consumer<IntFunction<byte[]>> receiver;
+    final Runnable onEnd;
     final AtomicReference<State> state = new AtomicReference<>(State.QUEUED);
     final CompletableFuture<Void> done = new CompletableFuture<>();
 
-    Load(StoredObject object, List<byte[]> written, Consumer<byte @Nullable [][]> receiver) {
+    Load(
+        StoredObject object,
+        List<byte[]> written,
+        Consumer<IntFunction<byte[]>> receiver,
+        Runnable onEnd) {
+      this.onEnd = onEnd;
       this.object = object;
+      held = object.slabs();
       this.written = written;
       this.receiver = receiver;
     }
@@ -152,13 +162,13 @@ final class ObjectLoader {
           object,
           done,
           () -> {
-            byte[][] body = null;
             try {
               List<byte[]> whole = written.isEmpty() ? fetchIfSmall(object, urgency) : written;
               footers.keep(object, footerOf(object, whole, urgency));
-              body = whole.isEmpty() ? fetchBody(object, urgency) : whole.toArray(byte[][]::new);
+              List<byte[]> atHand = held == null ? whole : List.of(held);
+              receiver.accept(atHand.isEmpty() ? fetchSlabs(object, urgency) : atHand::get);
             } finally {
-              receiver.accept(body);
+              onEnd.run();
             }
           });
     }
@@ -181,10 +191,11 @@ final class ObjectLoader {
     done.complete(null);
   }
 
-  private void submit(boolean urgent, List<byte[]> written, Runnable task) {
-    if (!written.isEmpty()) {
-      // It reads nothing, and a job is waiting, so it does not queue behind those that do.
-      worker.execute(task);
+  private void submit(boolean urgent, boolean isAtHand, Runnable task) {
+    if (isAtHand) {
+      // It reads nothing, and a job or its room is waited for, so it does not queue behind those
+      // that do.
+      worker.execute(() -> Fiber.start(worker, task));
       return;
     }
     worker.execute(() -> {
@@ -225,17 +236,13 @@ final class ObjectLoader {
         : List.of(Fiber.await(blobs.get(object.name(), 0, (int) object.sizeBytes(), urgency)));
   }
 
-  private byte[][] fetchBody(StoredObject object, Urgency urgency) {
-    byte[][] body = new byte[object.slabCount()][];
+  private IntFunction<byte[]> fetchSlabs(StoredObject object, Urgency urgency) {
     ArrayDeque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
-    Arrays.setAll(
-        body,
-        slab -> {
-          while (ahead.size() < SLABS_AHEAD && slab + ahead.size() < body.length) {
-            ahead.add(object.fetchSlab(slab + ahead.size(), blobs, urgency));
-          }
-          return Fiber.await(ahead.remove());
-        });
-    return body;
+    return slab -> {
+      while (ahead.size() < SLABS_AHEAD && slab + ahead.size() < object.slabCount()) {
+        ahead.add(object.fetchSlab(slab + ahead.size(), blobs, urgency));
+      }
+      return Fiber.await(ahead.remove());
+    };
   }
 }

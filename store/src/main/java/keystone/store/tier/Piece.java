@@ -146,7 +146,10 @@ final class Piece {
     ByteWriter directory = new ByteWriter(16);
     ByteWriter payloads = new ByteWriter(found ? record.sizeBytes() : 0);
     if (found) {
-      record.copyParts(wanted.list, directory, payloads);
+      record.copyParts(
+          tag -> wanted.list == ListTag.ALL || ListTag.listOf(tag) == wanted.list,
+          directory,
+          payloads);
     }
     ByteWriter out = new ByteWriter(payloads.size() + 48);
     VertexRecord.write(wanted.vertex, directory, payloads, out);

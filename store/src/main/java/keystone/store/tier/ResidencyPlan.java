@@ -3,21 +3,25 @@ package keystone.store.tier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import keystone.store.manifest.SegmentRef.Age;
 
 /**
- * Chooses the footers and the whole objects to keep in memory.
+ * Chooses the footers and the objects to keep in memory.
  *
  * <p>If everything fits, that is everything. Otherwise the cache of lists is the better use of
  * memory, because it keeps only what is read, so each kind of thing may fill memory only up to its
  * share: first for the partitions that this node is meant to serve, and among those the hottest. A
  * partition's lookups meet all its young segments, so the small ones come first. That also lets
  * flushes go on folding into them, which keeps stacks short.
+ *
+ * <p>A window that does not fit gives up the lists that are rarely read before it gives up any
+ * segment. See journal/window-layout.md.
  */
 final class ResidencyPlan {
   /** Footers that are in use. Each saves its readers a round of blob reads. */
@@ -77,18 +81,22 @@ final class ResidencyPlan {
 
   private record Candidate(StoredObject object, Use use, double worth) {}
 
-  /** The objects to keep whole, most valuable first. Their footers are kept too. */
-  final SequencedSet<StoredObject> bodies = new LinkedHashSet<>();
+  /**
+   * The objects to keep, most valuable first, and what each leaves out. Their footers are kept too.
+   */
+  final SequencedMap<StoredObject, Omission> bodies = new LinkedHashMap<>();
 
   final Set<StoredObject> footers = new HashSet<>();
   final Set<StoredObject> keyPages = new HashSet<>();
   final boolean hasWindow;
   private final long budgetBytes;
+  private final Omission coldLists;
   private long footerBytes;
   private long bodyBytes;
   private long keyBytes;
 
-  ResidencyPlan(List<StoredObject> objects, long budgetBytes) {
+  ResidencyPlan(List<StoredObject> objects, long budgetBytes, Omission coldLists) {
+    this.coldLists = coldLists;
     this.budgetBytes = budgetBytes;
     hasWindow = objects.stream().anyMatch(object -> object.age() == Age.RECENT);
     long totalBytes = objects.stream().mapToLong(StoredObject::wholeBytes).sum();
@@ -104,10 +112,17 @@ final class ResidencyPlan {
           use,
           ranked.stream().filter(each -> each.use == use).map(Candidate::object).toList(),
           mostlyFits);
+      if (use == Use.ARRIVING) {
+        completeWindows();
+      }
     }
     if (mostlyFits) {
       ranked.forEach(each -> addBody(each.object, RESIDENT_SHARE));
     }
+  }
+
+  long wholeCount() {
+    return bodies.values().stream().filter(Omission::isNone).count();
   }
 
   /** How much all footers may take until the next plan, with those that reads ask for meanwhile. */
@@ -125,7 +140,7 @@ final class ResidencyPlan {
       Use use = object.replaced ? Use.STANDBY : useOf(heat, unread);
       double bonus =
           (object.isOpen() ? INCUMBENT_BONUS : 1)
-              * (object.slabs() != null || object.loading ? INCUMBENT_BONUS : 1);
+              * (object.isResident() || object.loading ? INCUMBENT_BONUS : 1);
       long cost = object.isYoung() ? object.sizeBytes() : Long.MAX_VALUE;
       candidates.add(new Candidate(object, use, (heat.level() + 1) * bonus / (double) cost));
     }
@@ -160,8 +175,11 @@ final class ResidencyPlan {
     for (StoredObject object : objects) {
       if (use == Use.PINNED) {
         addBody(object, RESIDENT_SHARE);
+      } else if (object.isYoung() && inWindow) {
+        boolean shrinks = object.residentBytes(coldLists) < object.residentBytes();
+        addBody(object, shrinks ? coldLists : Omission.NONE, WINDOW_SHARE);
       } else if (object.isYoung() && (use != Use.STANDBY || mostlyFits)) {
-        addBody(object, inWindow ? WINDOW_SHARE : worthRoom ? RESIDENT_SHARE : otherShare);
+        addBody(object, worthRoom ? RESIDENT_SHARE : otherShare);
       }
     }
     addFooters(objects, canWait, footerShare, share);
@@ -186,7 +204,7 @@ final class ResidencyPlan {
   private void addKeyPages(StoredObject object) {
     long bytes = object.keyPages.wantedBytes();
     if (bytes > 0
-        && !bodies.contains(object)
+        && !bodies.containsKey(object)
         && keyBytes + bytes <= budgetBytes * KEY_SHARE
         && footerBytes + bodyBytes + bytes <= budgetBytes * WINDOW_SHARE) {
       keyPages.add(object);
@@ -201,11 +219,43 @@ final class ResidencyPlan {
     }
   }
 
+  /**
+   * Gives segments their cold lists too, as far as there is room. Those that have them go first.
+   */
+  private void completeWindows() {
+    List<StoredObject> partial =
+        bodies.entrySet().stream()
+            .filter(body -> !body.getValue().isNone())
+            .map(Map.Entry::getKey)
+            .sorted(Comparator.comparing(object -> object.slabs() == null))
+            .toList();
+    for (StoredObject object : partial) {
+      long addedBytes = object.residentBytes() - bytesOf(object, coldLists);
+      // One that has given them up waits for more room, or each flush would send it to and fro.
+      double share = object.omitted() == 0 ? WINDOW_SHARE : RESIDENT_SHARE;
+      if (footerBytes + bodyBytes + addedBytes <= budgetBytes * share) {
+        bodies.put(object, Omission.NONE);
+        bodyBytes += addedBytes;
+      }
+    }
+  }
+
   private void addBody(StoredObject object, double share) {
-    long addedBytes = footers.contains(object) ? object.residentBytes() : object.wholeBytes();
-    if (footerBytes + bodyBytes + addedBytes <= budgetBytes * share && bodies.add(object)) {
-      bodyBytes += object.residentBytes();
+    addBody(object, Omission.NONE, share);
+  }
+
+  private void addBody(StoredObject object, Omission omission, double share) {
+    long bytes = bytesOf(object, omission);
+    long addedBytes = bytes + (footers.contains(object) ? 0 : object.footerMemoryBytes);
+    if (footerBytes + bodyBytes + addedBytes <= budgetBytes * share
+        && bodies.putIfAbsent(object, omission) == null) {
+      bodyBytes += bytes;
       addFooter(object, 1);
     }
+  }
+
+  /** A partial copy takes its room until another has replaced it. */
+  private static long bytesOf(StoredObject object, Omission omission) {
+    return Math.max(object.residentBytes(omission), object.omitted() == 0 ? 0 : object.heldBytes());
   }
 }

@@ -1,5 +1,6 @@
 package keystone.store.tier;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
@@ -14,9 +15,9 @@ import keystone.store.segment.VertexRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment's bytes as they were stored, with a hash table from vertex to record. A lookup touches
- * a word of a filter, one slot and then the record; a row or list that is not here mostly costs
- * only the word. Immutable.
+ * A segment's bytes as they were stored, or a {@link PartialCopy} of them, with a hash table from
+ * vertex to record. A lookup touches a word of a filter, one slot and then the record; a row or
+ * list that is not here mostly costs only the word. Immutable.
  *
  * <p>The table and the filter are built on loading, so they take no room in the blob store. A slot
  * holds a record's offset, and in the bits left over, a fingerprint of its hash.
@@ -40,23 +41,23 @@ public final class ResidentRecords {
   private final int lastSlabBytes;
   private final int usualRecordBytes;
   private final boolean hasEdgeTombstones;
+  private final long omitted;
 
-  private ResidentRecords(SegmentFooter footer, byte[][] slabs, int offsetBits) {
-    filterWords = filterWords(footer.recordCount());
+  private ResidentRecords(SegmentFooter footer, byte[][] slabs, int count, long omitted) {
+    this.omitted = omitted;
+    filterWords = filterWords(count);
     filter = new long[filterWords];
-    slotCount = slotCount(footer.recordCount());
+    slotCount = slotCount(count);
     lastSlabOffset = (slabs.length - 1) * Page.SLAB_BYTES;
     lastSlabBytes = slabs[slabs.length - 1].length;
     usualRecordBytes =
-        Math.min(
-            MAX_PREFETCH_BYTES,
-            (lastSlabOffset + lastSlabBytes) / Math.max(1, footer.recordCount()));
+        Math.min(MAX_PREFETCH_BYTES, (lastSlabOffset + lastSlabBytes) / Math.max(1, count));
     this.table = new int[slotCount];
     this.slabs = slabs;
     firstSlab = slabs[0];
     this.shapes = footer.shapes();
 
-    this.offsetBits = offsetBits;
+    offsetBits = offsetBits(slabs);
     this.hasEdgeTombstones = footer.hasEdgeTombstones();
   }
 
@@ -81,24 +82,62 @@ public final class ResidentRecords {
    * Checks every block and builds the table. Returns null if the segment has over 2 GB, a record
    * larger than a slab or a corrupt block: its records are then found through its footer.
    */
-  static @Nullable ResidentRecords index(SegmentFooter footer, byte[][] slabs) {
-    int offsetBits = Bits.width((long) slabs.length * Page.SLAB_BYTES);
-    if (offsetBits >= Integer.SIZE) {
+  static @Nullable ResidentRecords index(SegmentFooter footer, byte[][] slabs, ListHeat heat) {
+    if (offsetBits(slabs) >= Integer.SIZE) {
       return null;
     }
-    ResidentRecords records = new ResidentRecords(footer, slabs, offsetBits);
+    ResidentRecords records = new ResidentRecords(footer, slabs, footer.recordCount(), 0);
+    VertexRecord record = new VertexRecord();
+    VertexKey vertex = new VertexKey();
     for (int number = 0; number < footer.blocks().count(); number++) {
       BlockIndex.Block block = footer.blocks().get(number);
-      if (!Page.withinOneSlab(block.offset(), block.sizeBytes())) {
+      ByteReader bytes = open(block, records.slabOf((int) block.offset()));
+      if (bytes == null) {
         return null;
       }
-      try {
-        records.addBlock((int) block.offset(), block.sizeBytes());
-      } catch (FormatException _) {
-        return null;
+      int slabOffset = (int) block.offset() - bytes.position();
+      int end = bytes.position() + bytes.remaining();
+      for (int at = bytes.position(); at < end; at = record.end()) {
+        records.add(slabOffset + at, record, vertex, heat);
       }
     }
     return records;
+  }
+
+  /** The same for a {@link PartialCopy}, whose records are at these offsets. */
+  static @Nullable ResidentRecords ofCopy(
+      SegmentFooter footer, byte[][] slabs, IntList offsets, long omitted) {
+    if (offsetBits(slabs) >= Integer.SIZE) {
+      return null;
+    }
+    ResidentRecords records = new ResidentRecords(footer, slabs, offsets.size(), omitted);
+    VertexRecord record = new VertexRecord();
+    VertexKey vertex = new VertexKey();
+    offsets.forEach(offset -> records.add(offset, record, vertex, null));
+    return records;
+  }
+
+  /** The records of a block that starts in this slab, or null if it is corrupt or goes beyond. */
+  static @Nullable ByteReader open(BlockIndex.Block block, byte[] slab) {
+    try {
+      return Page.withinOneSlab(block.offset(), block.sizeBytes())
+          ? Page.open(slab, (int) (block.offset() % Page.SLAB_BYTES), block.sizeBytes())
+          : null;
+    } catch (FormatException _) {
+      return null;
+    }
+  }
+
+  /** The lists that it lacks, as a {@link keystone.store.segment.ListMask}. */
+  long omitted() {
+    return omitted;
+  }
+
+  long memoryBytes() {
+    return (long) lastSlabOffset
+        + lastSlabBytes
+        + (long) slotCount * Integer.BYTES
+        + (long) filterWords * Long.BYTES;
   }
 
   public boolean hasEdgeTombstones() {
@@ -159,25 +198,25 @@ public final class ResidentRecords {
     return loaded;
   }
 
-  private void addBlock(int offset, int blockBytes) {
-    byte[] slab = slabOf(offset);
-    ByteReader block = Page.open(slab, offset % Page.SLAB_BYTES, blockBytes);
-    int slabOffset = offset - block.position();
-    int end = block.position() + block.remaining();
-    VertexRecord record = new VertexRecord();
-    VertexKey vertex = new VertexKey();
-    for (int at = block.position(); at < end; at = record.end()) {
-      long hash = record.wrap(slab, at, shapes).readKey(vertex).hash();
-      int index = home(hash);
-      while (table[index] != 0) {
-        index = next(index);
-      }
-      table[index] = fingerprint(hash) | (slabOffset + at);
-      while (record.next()) {
-        long name = nameOf(hash, ListTag.listOf(record.tag()));
-        filter[wordOf(name)] |= bitsOf(name);
+  private void add(int offset, VertexRecord record, VertexKey vertex, @Nullable ListHeat heat) {
+    long hash =
+        record.wrap(slabOf(offset), offset % Page.SLAB_BYTES, shapes).readKey(vertex).hash();
+    int index = home(hash);
+    while (table[index] != 0) {
+      index = next(index);
+    }
+    table[index] = fingerprint(hash) | offset;
+    while (record.next()) {
+      long name = nameOf(hash, ListTag.listOf(record.tag()));
+      filter[wordOf(name)] |= bitsOf(name);
+      if (heat != null) {
+        heat.noteList(record.tag(), record.payloadBytes());
       }
     }
+  }
+
+  private static int offsetBits(byte[][] slabs) {
+    return Bits.width((long) slabs.length * Page.SLAB_BYTES);
   }
 
   /** Most segments are one slab, and this spares them a cache miss. */

@@ -75,7 +75,7 @@ final class RowGroup {
       if (record.wrap(block.array(), at, shapes).label() == label && record.seekRow()) {
         directory.truncate(0);
         payloads.truncate(0);
-        record.copyParts(ListTag.ROW, directory, payloads);
+        record.copyParts(tag -> !ListTag.isEdges(tag), directory, payloads);
         VertexRecord.write(record.readKey(vertex), directory, payloads, group);
         if (group.size() > MAX_BYTES) {
           return null;

@@ -1,5 +1,6 @@
 package keystone.store.tier;
 
+import java.util.function.IntFunction;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shapes;
 import keystone.store.manifest.SegmentRef;
@@ -16,6 +17,9 @@ public final class Segment extends StoredObject {
   private volatile int recordCount;
   private volatile @Nullable ResidentRecords resident;
   private volatile @Nullable ListSummaries oldSummaries;
+  // What its last partial copy left out, and took. So a guess that was too low is not made again.
+  private volatile long copiedWithout;
+  private volatile long copyBytes;
 
   Segment(SegmentRef ref, Shapes shapes) {
     super(ref.name(), ref.sizeBytes(), ref.footerBytes());
@@ -29,9 +33,15 @@ public final class Segment extends StoredObject {
     return (SegmentFooter) keptFooter();
   }
 
-  /** Every record, ready to look up, or null if they have to be fetched one by one. */
+  /** Its records, with at least their rows, or null if they have to be fetched one by one. */
   public @Nullable ResidentRecords resident() {
     return resident;
+  }
+
+  /** The same, if they also have every list of a {@link keystone.store.segment.ListMask}. */
+  public @Nullable ResidentRecords residentWith(long lists) {
+    ResidentRecords records = resident;
+    return records != null && (records.omitted() & lists) == 0 ? records : null;
   }
 
   /**
@@ -86,9 +96,49 @@ public final class Segment extends StoredObject {
   }
 
   @Override
-  void setSlabs(byte @Nullable [][] body) {
+  long residentBytes(Omission omission) {
+    if (omission.isNone()) {
+      return residentBytes();
+    }
+    return omission.lists() == copiedWithout
+        ? copyBytes
+        : (long) ((1 - omission.freedShare()) * (double) residentBytes());
+  }
+
+  @Override
+  long heldBytes() {
+    return omitted() == 0 ? super.heldBytes() : copyBytes;
+  }
+
+  @Override
+  long omitted() {
+    ResidentRecords records = resident;
+    return records == null ? 0 : records.omitted();
+  }
+
+  @Override
+  void load(IntFunction<byte[]> stored, long omitted, ListHeat lists) {
     SegmentFooter open = footer();
-    resident = body == null || open == null ? null : ResidentRecords.index(open, body);
-    super.setSlabs(body);
+    if (open == null) {
+      return;
+    }
+    lists.noteSegment(residentBytes());
+    if (omitted == 0) {
+      super.load(stored, omitted, lists);
+      byte[][] body = slabs();
+      resident = body == null ? null : ResidentRecords.index(open, body, lists);
+    } else {
+      ResidentRecords copy = PartialCopy.of(open, stored, omitted, lists);
+      copyBytes = copy == null ? residentBytes() : copy.memoryBytes();
+      copiedWithout = omitted;
+      resident = copy;
+      super.evict();
+    }
+  }
+
+  @Override
+  void evict() {
+    resident = null;
+    super.evict();
   }
 }

@@ -1,8 +1,10 @@
 package keystone.store.tier;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
@@ -38,6 +40,10 @@ public abstract class StoredObject {
   int pins;
   int idleRounds;
   boolean loading;
+
+  /** The lists that the latest load leaves out. */
+  Omission loadingWithout = Omission.NONE;
+
   boolean replaced;
 
   /** Null unless the disk cache has been asked for a copy. */
@@ -101,12 +107,32 @@ public abstract class StoredObject {
     return bodyBytes();
   }
 
+  /** The same without some lists, or a guess. No less than the whole if it cannot omit them. */
+  long residentBytes(Omission omission) {
+    return residentBytes();
+  }
+
+  /** What the body takes at the moment. */
+  long heldBytes() {
+    return slabs == null ? 0 : residentBytes();
+  }
+
+  /** The lists that it lacks if it is partly resident, and otherwise 0. */
+  long omitted() {
+    return 0;
+  }
+
+  /** Whether it is, whole or in part. */
+  final boolean isResident() {
+    return slabs != null || omitted() != 0;
+  }
+
   /** What the body and the footer take. */
   final long wholeBytes() {
     return residentBytes() + footerMemoryBytes;
   }
 
-  /** The body, if it is resident. */
+  /** The body, if all of it is resident. */
   public final byte @Nullable [][] slabs() {
     return slabs;
   }
@@ -147,9 +173,19 @@ public abstract class StoredObject {
     });
   }
 
-  /** Makes the body resident, or drops it. The object is open. */
-  void setSlabs(byte @Nullable [][] body) {
+  /**
+   * Makes the body resident. The object is open.
+   *
+   * @param stored is asked for the slabs in order, and may wait
+   */
+  void load(IntFunction<byte[]> stored, long omitted, ListHeat lists) {
+    byte[][] body = new byte[slabCount()][];
+    Arrays.setAll(body, stored);
     slabs = body;
+  }
+
+  void evict() {
+    slabs = null;
   }
 
   public final int slabCount() {

@@ -22,7 +22,6 @@ import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
 import keystone.store.manifest.SegmentRef;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's objects, and the budget of memory that they share: first footers, then the objects that
@@ -68,6 +67,7 @@ public final class Tiers {
   private final LongAdder coldReadBytes = new LongAdder();
   private final Map<String, StoredObject> objects = new LinkedHashMap<>();
   private final Heats heats = new Heats();
+  private final ListHeat listHeat = new ListHeat();
   private final Set<LongSupplier> tenants = ConcurrentHashMap.newKeySet();
 
   // Kept current between rounds by estimates, and counted afresh in each.
@@ -112,6 +112,10 @@ public final class Tiers {
 
   public Heats heats() {
     return heats;
+  }
+
+  public ListHeat listHeat() {
+    return listHeat;
   }
 
   /** Takes the heat that was saved when the data did not all fit, and assumes it still does not. */
@@ -206,8 +210,10 @@ public final class Tiers {
     if (object.replaced && object.pins > 0 && !holdsEverything) {
       return CompletableFuture.completedFuture(null);
     }
-    if (object.slabs() == null && shouldLoadNow(object)) {
-      return load(object, written);
+    for (Omission omission : List.of(Omission.NONE, listHeat.omission())) {
+      if (!object.isResident() && shouldLoadNow(object, omission)) {
+        return load(object, written, omission);
+      }
     }
     // A standby's footers are left to the next plan, which may have no room for them.
     CompletableFuture<Void> opened =
@@ -228,8 +234,8 @@ public final class Tiers {
    */
   public synchronized boolean isWarm(StoredObject object, boolean awaitsOld) {
     ResidencyPlan.Choice planned = object.planned;
-    if (object.slabs() != null || holdsEverything || lacksSummary(object)) {
-      return object.slabs() != null;
+    if (object.isResident() || holdsEverything || lacksSummary(object)) {
+      return object.isResident();
     }
     return !DiskCopies.isAwaited(object)
         || (planned != null
@@ -248,7 +254,8 @@ public final class Tiers {
     heats.endRound();
     setTenantBytes(tenants.stream().mapToLong(LongSupplier::getAsLong).sum());
     List<StoredObject> live = recount();
-    apply(live, new ResidencyPlan(live, budgetBytes));
+    listHeat.endRound(budgetBytes);
+    apply(live, new ResidencyPlan(live, budgetBytes, listHeat.omission()));
     if (++round == SETTLED_ROUNDS) {
       blobs.retainOnly(live.stream().map(StoredObject::name).collect(Collectors.toSet()));
     }
@@ -368,11 +375,11 @@ public final class Tiers {
 
   private synchronized void apply(List<StoredObject> live, ResidencyPlan plan) {
     // With nothing installed yet, what a restart was told still stands.
-    holdsEverything = live.isEmpty() ? holdsEverything : plan.bodies.size() == live.size();
+    holdsEverything = live.isEmpty() ? holdsEverything : plan.wholeCount() == live.size();
     hasWindow = plan.hasWindow;
     for (StoredObject object : live) {
-      if (object.slabs() != null && !plan.bodies.contains(object)) {
-        object.setSlabs(null);
+      if (!plan.bodies.containsKey(object)) {
+        object.evict();
       }
       object.keyPages.setKept(plan.keyPages.contains(object));
       if (object.isOpen() && !object.loading && !plan.footers.contains(object)) {
@@ -384,24 +391,42 @@ public final class Tiers {
         plan.footerLimitBytes((long) (budgetBytes * (1 + BORROWED_SHARE - LEAST_CACHE_SHARE))));
     residentBytes = 0;
     for (StoredObject object : objects.values()) {
-      residentBytes += object.slabs() != null || object.loading ? object.residentBytes() : 0;
+      residentBytes +=
+          object.loading ? object.residentBytes(object.loadingWithout) : object.heldBytes();
       residentBytes += object.keyPages.reservedBytes();
     }
-    for (StoredObject object : plan.bodies) {
-      object.heat.favoured = true;
-      if (object.slabs() == null && !object.loading && object.users > 0 && loader.hasRoom()) {
-        load(object, List.of());
-      }
-    }
+    loadBodies(plan);
     disk.tend(live);
     live.forEach(object -> tend(object, plan));
     resizeCache();
   }
 
+  private void loadBodies(ResidencyPlan plan) {
+    // A partial copy is read until its replacement is ready, so only a few are replaced at a time.
+    long replacedBytes =
+        plan.bodies.keySet().stream()
+            .filter(object -> object.loading)
+            .mapToLong(StoredObject::heldBytes)
+            .sum();
+    for (Map.Entry<StoredObject, Omission> body : plan.bodies.entrySet()) {
+      StoredObject object = body.getKey();
+      object.heat.favoured = true;
+      boolean isAsPlanned = object.isResident() && object.omitted() == body.getValue().lists();
+      boolean mayStart = object.omitted() == 0 || replacedBytes <= budgetBytes * BORROWED_SHARE;
+      boolean mayRead = object.slabs() != null || (object.users > 0 && loader.hasRoom());
+      if (!isAsPlanned && !object.loading && mayStart && mayRead) {
+        replacedBytes += object.heldBytes();
+        load(object, List.of(), body.getValue());
+      }
+    }
+  }
+
   private void tend(StoredObject object, ResidencyPlan plan) {
     object.planned =
         new ResidencyPlan.Choice(
-            plan.bodies.contains(object), plan.footers.contains(object), object.heat.isStandby());
+            plan.bodies.containsKey(object),
+            plan.footers.contains(object),
+            object.heat.isStandby());
     if (object.loading) {
       return;
     }
@@ -438,15 +463,21 @@ public final class Tiers {
   }
 
   /** Foresees the next plan, which corrects any wrong guess. */
-  private boolean shouldLoadNow(StoredObject object) {
+  private boolean shouldLoadNow(StoredObject object, Omission omission) {
     if (holdsEverything && storedBytes <= budgetBytes * ResidencyPlan.RESIDENT_SHARE) {
       return true;
     }
     Heat heat = object.heat;
-    long neededBytes = footers.sizeBytes() + residentBytes + object.wholeBytes();
+    long neededBytes =
+        footers.sizeBytes()
+            + residentBytes
+            + object.footerMemoryBytes
+            + object.residentBytes(omission);
     boolean inWindow = hasWindow && object.isYoung() && !heat.isStandby();
+    if (!omission.isNone() && !inWindow) {
+      return false;
+    }
     if (heat.isPinned() || inWindow || (heat.favoured && (object.isYoung() || holdsEverything))) {
-
       return neededBytes <= budgetBytes * (1 + BORROWED_SHARE);
     }
     return object.isYoung()
@@ -454,27 +485,29 @@ public final class Tiers {
         && neededBytes <= budgetBytes * ResidencyPlan.SPARE_SHARE;
   }
 
-  private CompletableFuture<Void> load(StoredObject object, List<byte[]> written) {
+  private CompletableFuture<Void> load(
+      StoredObject object, List<byte[]> written, Omission omission) {
     object.loading = true;
-    residentBytes += object.residentBytes();
+    object.loadingWithout = omission;
+    residentBytes += object.residentBytes(omission) - object.heldBytes();
     resizeCache();
     // It is then downloaded only once.
     CompletableFuture<Void> onDisk =
-        written.isEmpty() && needsDiskAtOnce(object)
+        written.isEmpty() && object.slabs() == null && needsDiskAtOnce(object)
             ? disk.keep(object)
             : CompletableFuture.completedFuture(null);
-    return loader.load(object, written, onDisk, body -> loaded(object, body));
+    return loader.load(
+        object,
+        written,
+        onDisk,
+        slabs -> object.load(slabs, omission.lists(), listHeat),
+        () -> loaded(object));
   }
 
-  private void loaded(StoredObject object, byte @Nullable [][] body) {
-    try {
-      if (body != null && !object.dropped) {
-        object.setSlabs(body);
-      }
-    } finally {
-      synchronized (this) {
-        object.loading = false;
-      }
+  private synchronized void loaded(StoredObject object) {
+    object.loading = false;
+    if (object.dropped) {
+      object.evict();
     }
   }
 
@@ -485,7 +518,7 @@ public final class Tiers {
     object.dropped = true;
     footers.evict(object);
     disk.remove(object);
-    object.setSlabs(null);
+    object.evict();
     return true;
   }
 

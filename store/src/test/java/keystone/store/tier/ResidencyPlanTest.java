@@ -15,9 +15,9 @@ class ResidencyPlanTest {
     Segment recent = segment(900_000, Age.RECENT);
     Segment flushed = segment(100_000, Age.FRESH);
 
-    ResidencyPlan plan = new ResidencyPlan(List.of(old, recent, flushed), 1_000_000);
+    ResidencyPlan plan = new ResidencyPlan(List.of(old, recent, flushed), 1_000_000, Omission.NONE);
 
-    assertThat(plan.bodies).containsExactly(flushed);
+    assertThat(plan.bodies.keySet()).containsExactly(flushed);
     assertThat(plan.footers).containsExactlyInAnyOrder(old, recent, flushed);
   }
 
@@ -28,7 +28,8 @@ class ResidencyPlanTest {
     Segment recent = segment(800_000, Age.RECENT);
     recent.heat.restore(100);
 
-    assertThat(new ResidencyPlan(List.of(arriving, recent), 1_000_000).bodies)
+    assertThat(
+            new ResidencyPlan(List.of(arriving, recent), 1_000_000, Omission.NONE).bodies.keySet())
         .containsExactly(recent);
   }
 
