@@ -1,8 +1,11 @@
 package keystone.acceptance.differential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import keystone.acceptance.Servers;
@@ -80,6 +83,23 @@ class DifferentialTest {
       String byFilter =
           "MATCH (a)-[r]-(b) WHERE type(r) IN ['R', 'S'][..a.k % 3] AND labels(b) = labels(a) RETURN a.k, b.k";
       verdicts.judgeRead("listed", servers.askKeystone(byRow, Map.of(), false), byRow, byFilter);
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
+    }
+  }
+
+  @Test
+  void pointsSearchesAndConstraintsAgreeWithNeo4j() throws IOException {
+    try (Servers servers = Servers.start();
+        InputStream script =
+            requireNonNull(getClass().getResourceAsStream("entity-resolution.cypher"))) {
+      new String(script.readAllBytes(), UTF_8)
+          .lines()
+          .forEach(statement ->
+              verdicts.agree(
+                  "listed",
+                  servers
+                      .answerOrRefusal(statement, ".ClientError.")
+                      .differenceFromNeo4j(statement)));
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
   }

@@ -25,6 +25,8 @@ public record Procedure(String name, List<Field> parameters, List<Field> results
     READ,
     /** Reads what Neo4j keeps in its system database, which clients are told. */
     READ_SYSTEM,
+    /** Changes vertices and edges, in any way. */
+    WRITE,
     /** Changes which edges are kept or how, so it counts as a write to the graph. */
     SCHEMA,
     /** Changes users, teams or the like. */
@@ -65,7 +67,7 @@ public record Procedure(String name, List<Field> parameters, List<Field> results
         access);
   }
 
-  /** Whether it changes the schema, a user or a team, or ends a transaction. */
+  /** Whether it changes the graph, the schema, a user or a team, or ends a transaction. */
   public boolean administers() {
     return access != Access.READ && access != Access.READ_SYSTEM;
   }

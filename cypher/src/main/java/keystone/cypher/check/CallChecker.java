@@ -28,7 +28,8 @@ final class CallChecker {
 
   Clause procedure(Clause.CallProcedure call) {
     Procedure procedure = call.procedure();
-    if (procedure.access() == Procedure.Access.SCHEMA) {
+    if (procedure.access() == Procedure.Access.SCHEMA
+        || procedure.access() == Procedure.Access.WRITE) {
       checker.noteWrite(call);
     } else if (procedure.administers()) {
       checker.requireOutsideExpression(call);

@@ -7,10 +7,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
+import keystone.model.VertexId;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.value.EdgeValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,6 +212,21 @@ public final class Rows {
 
   public VertexColumn vertices() {
     return vertices;
+  }
+
+  /**
+   * An edge that an expand has given for a vertex. It has properties only if whole rows were asked
+   * for.
+   */
+  public EdgeValue edge(VertexId near, int group, int row) {
+    boolean outgoing = direction(group) == Direction.OUT;
+    VertexId far = vertices.get(row);
+    return new EdgeValue(
+        edgeIds.getLong(row),
+        type(group),
+        outgoing ? near : far,
+        outgoing ? far : near,
+        wholeRows.isEmpty() ? PropertyMap.EMPTY : wholeRows.get(row));
   }
 
   /** For a scan of edges that asked for them, each row's start vertex. */

@@ -2,7 +2,8 @@ package keystone.model.search;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import keystone.model.io.ByteWriter;
+import java.util.Map;
+import java.util.stream.Collectors;
 import keystone.model.value.Crs;
 import keystone.model.value.Point;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * bounds. It leaves out z.
  */
 public final class Places implements TermScheme {
-  private static final long X_BITS = 0xAAAA_AAAA_AAAA_AAAAL;
-  private static final long Y_BITS = ~X_BITS;
 
   /** A circle's box is wider by this much, in proportion and in radians, than rounding needs. */
   private static final double SLACK = 1e-7;
@@ -30,6 +29,23 @@ public final class Places implements TermScheme {
     byte[] term = new byte[1 + Long.BYTES];
     ByteBuffer.wrap(term).put((byte) point.crs().ordinal()).putLong(placeOf(point.x(), point.y()));
     sink.accept(term, term.length);
+  }
+
+  /** One region for each system, so that a dictionary is gone through once for them all. */
+  @Override
+  public TermQuery anyOf(List<TermQuery> queries) {
+    if (queries.size() == 1) {
+      return queries.getFirst();
+    }
+    Map<Integer, List<Region>> bySystem =
+        queries.stream()
+            .flatMap(TermQuery::leaves)
+            .map(leaf -> (Region) leaf.terms())
+            .collect(Collectors.groupingBy(Region::system));
+    return new TermQuery.AnyOf(
+        bySystem.values().stream()
+            .<TermQuery>map(boxes -> new TermQuery.Has(0, Region.unionOf(boxes)))
+            .toList());
   }
 
   /** At least the points that are {@linkplain Point#isWithin within} two corners. */
@@ -76,64 +92,17 @@ public final class Places implements TermScheme {
               box(crs, west, south, Double.POSITIVE_INFINITY, north),
               box(crs, Double.NEGATIVE_INFINITY, south, east, north)));
     }
-    return new TermQuery.Has(0, new Box(crs.ordinal(), placeOf(west, south), placeOf(east, north)));
+    return new TermQuery.Has(
+        0, new Region(crs.ordinal(), placeOf(west, south), placeOf(east, north), List.of()));
   }
 
   private static long placeOf(double x, double y) {
-    return Long.expand(rankOf(x), X_BITS) | Long.expand(rankOf(y), Y_BITS);
+    return Long.expand(rankOf(x), Region.X_BITS) | Long.expand(rankOf(y), Region.Y_BITS);
   }
 
   /** Unsigned, and never less for a greater coordinate. Both zeros have the same. */
   private static int rankOf(double coordinate) {
     int bits = Float.floatToIntBits((float) coordinate + 0.0f);
     return bits ^ (bits >> 31 | Integer.MIN_VALUE);
-  }
-
-  /** The terms of one system from one corner's place to another's, in both x and y. */
-  record Box(int system, long low, long high) implements TermSet {
-    @Override
-    public int match(byte[] term, int length) {
-      if (term[0] != system) {
-        return 1;
-      }
-      return meetsCell(placeIn(term), placeIn(term)) ? MATCH : length;
-    }
-
-    @Override
-    public boolean mayOverlap(byte[] first, byte[] last) {
-      return first[0] <= system
-          && system <= last[0]
-          && meetsCurve(
-              first[0] < system ? 0 : placeIn(first), last[0] > system ? -1 : placeIn(last));
-    }
-
-    /** Halves the least cell that holds a stretch of the curve, until the stretch fills it. */
-    private boolean meetsCurve(long from, long to) {
-      long free = from == to ? 0 : -1L >>> Long.numberOfLeadingZeros(from ^ to);
-      long middle = to & ~(free >>> 1);
-      return meetsCell(from & ~free, from | free)
-          && (to - from == free || meetsCurve(from, middle - 1) || meetsCurve(middle, to));
-    }
-
-    private boolean meetsCell(long least, long greatest) {
-      return isBelow(least, high) && isBelow(low, greatest);
-    }
-
-    private static boolean isBelow(long place, long other) {
-      return Long.compareUnsigned(place & X_BITS, other & X_BITS) <= 0
-          && (place & Y_BITS) <= (other & Y_BITS);
-    }
-
-    private static long placeIn(byte[] term) {
-      return ByteBuffer.wrap(term).getLong(1);
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(3);
-      out.writeByte(system);
-      out.writeLong(low);
-      out.writeLong(high);
-    }
   }
 }

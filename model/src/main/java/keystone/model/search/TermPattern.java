@@ -6,6 +6,7 @@ import keystone.model.io.ByteWriter;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Transition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms that a deterministic automaton accepts: those within an edit distance, or that fit
@@ -32,8 +33,28 @@ public final class TermPattern implements TermSet {
 
   @Override
   public int match(byte[] term, int length) {
-    int state = 0;
-    for (int at = 0; at < length; ) {
+    return walk(term, 0, length, null);
+  }
+
+  /**
+   * It keeps the state after each byte of the term before, and goes on from the last that they
+   * share.
+   */
+  @Override
+  public Cursor cursor() {
+    int[] states = new int[TermDictionary.MAX_TERM_BYTES + 1];
+    return (term, shared, length) -> {
+      int from = shared;
+      while (!readsBytes && from > 0 && (term[from] & 0xC0) == 0x80) {
+        from--;
+      }
+      return walk(term, from, length, states);
+    };
+  }
+
+  private int walk(byte[] term, int from, int length, int @Nullable [] states) {
+    int state = states == null ? 0 : states[from];
+    for (int at = from; at < length; ) {
       int symbol = Byte.toUnsignedInt(term[at++]);
       if (symbol >= 0x80 && !readsBytes) {
         int following = Integer.numberOfLeadingZeros(~symbol << 24) - 1;
@@ -47,6 +68,9 @@ public final class TermPattern implements TermSet {
       state = table.step(state, symbol);
       if (state == DEAD) {
         return at;
+      }
+      if (states != null) {
+        states[at] = state;
       }
     }
     return table.isAccept(state) ? MATCH : length + 1;

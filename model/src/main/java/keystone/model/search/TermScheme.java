@@ -1,5 +1,6 @@
 package keystone.model.search;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,9 @@ public interface TermScheme {
 
   /** Gives the terms of a value that it covers, in any order, and some perhaps repeatedly. */
   void forEachTerm(Object value, Sink sink);
+
+  /** At least what any of some queries finds, each of which needs a term. */
+  default TermQuery anyOf(List<TermQuery> queries) {
+    return new TermQuery.AnyOf(queries);
+  }
 }

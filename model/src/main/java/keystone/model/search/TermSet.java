@@ -6,7 +6,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 
 /** Some terms, in a form that a sorted dictionary can be searched for. Bytes sort unsigned. */
-public sealed interface TermSet permits TermSet.Exact, TermSet.Prefix, TermPattern, Places.Box {
+public sealed interface TermSet permits TermSet.Exact, TermSet.Prefix, TermPattern, Region {
   /** What {@link #match} gives for a member. */
   int MATCH = -1;
 
@@ -15,6 +15,16 @@ public sealed interface TermSet permits TermSet.Exact, TermSet.Prefix, TermPatte
    * is more than the length if nothing is known.
    */
   int match(byte[] term, int length);
+
+  /** Matches one term after another, for one thread. */
+  interface Cursor {
+    /** As {@link TermSet#match}, for a term whose first bytes are those of the one before. */
+    int match(byte[] term, int shared, int length);
+  }
+
+  default Cursor cursor() {
+    return (term, _, length) -> match(term, length);
+  }
 
   /** False only if it has no term from the first to the last. */
   boolean mayOverlap(byte[] first, byte[] last);
@@ -27,7 +37,7 @@ public sealed interface TermSet permits TermSet.Exact, TermSet.Prefix, TermPatte
       case 0 -> new Exact(in.readBytes());
       case 1 -> new Prefix(in.readBytes());
       case 2 -> TermPattern.read(in);
-      case 3 -> new Places.Box(in.readByte(), in.readLong(), in.readLong());
+      case 3 -> Region.read(in);
       default -> throw new FormatException("unknown kind of term set: " + kind);
     };
   }

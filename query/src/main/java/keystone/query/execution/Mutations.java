@@ -128,6 +128,13 @@ public final class Mutations {
     count(Counter.PROPERTIES_SET, row.size() - marks + (keyed ? 1 : 0));
   }
 
+  /** Creates a bare vertex under a free key, in place of one that has been deleted. */
+  public void succeed(VertexId deleted, VertexId successor) {
+    announceVertex(successor, PropertyMap.EMPTY);
+    createVertex(successor, PropertyMap.EMPTY);
+    entities.replacements.moved(deleted, successor);
+  }
+
   public void createEdge(EdgeValue edge) {
     if (entities.isDeleted(edge.start()) || entities.isDeleted(edge.end())) {
       throw Entities.deleted("node");

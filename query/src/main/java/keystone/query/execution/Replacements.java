@@ -12,12 +12,13 @@ import keystone.query.batch.Batch;
 
 /**
  * Keeps a statement's variables on the vertices that they were bound to. A vertex value is only a
- * label and a key, and two things change what that refers to:
+ * label and a key, and three things change what that refers to:
  *
  * <ul>
  *   <li>A deleted vertex's key is used again. Older values then get a stand-in, which stays
  *       deleted.
  *   <li>A vertex that was created under a stand-in is given its key.
+ *   <li>A merge gives a vertex another's key.
  * </ul>
  *
  * <p>Only writing steps hold rows while that can happen. Each notes the {@link #count} at which its
@@ -42,8 +43,13 @@ public final class Replacements {
   }
 
   void keyReused(VertexId deleted, VertexId standIn) {
-    reuses.computeIfAbsent(deleted, _ -> new TreeMap<>()).put(count++, standIn);
+    moved(deleted, standIn);
     standsFor(standIn, deleted);
+  }
+
+  /** Values that name one vertex now are to name the other. */
+  void moved(VertexId from, VertexId to) {
+    reuses.computeIfAbsent(from, _ -> new TreeMap<>()).put(count++, to);
   }
 
   void standsFor(VertexId standIn, VertexId deleted) {
@@ -70,13 +76,14 @@ public final class Replacements {
     return Vertices.replaced(edge, end -> vertex(end, since));
   }
 
-  private VertexId vertex(VertexId vertex, int since) {
+  /** What a vertex that was right at an earlier count has become. */
+  public VertexId vertex(VertexId vertex, int since) {
     Replacement given = keyed.get(vertex);
     if (given != null) {
       return vertex(given.by, given.number);
     }
     Map.Entry<Integer, VertexId> reuse =
         reuses.getOrDefault(vertex, Collections.emptyNavigableMap()).ceilingEntry(since);
-    return reuse == null ? vertex : reuse.getValue();
+    return reuse == null ? vertex : vertex(reuse.getValue(), reuse.getKey() + 1);
   }
 }

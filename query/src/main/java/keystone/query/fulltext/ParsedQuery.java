@@ -1,5 +1,6 @@
 package keystone.query.fulltext;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +82,23 @@ record ParsedQuery(Query query, TermQuery terms) {
     private List<TermQuery> termsOf(BooleanQuery query, BooleanClause.Occur occur) {
       return query.clauses().stream()
           .filter(clause -> clause.occur() == occur)
+          .sorted(Comparator.comparingInt(clause -> rankOf(clause.query())))
           .map(clause -> termsOf(clause.query()))
           .toList();
+    }
+
+    /**
+     * A partition is left at the first part that it lacks, so cheap parts go first, and then rare
+     * ones.
+     */
+    private static int rankOf(Query query) {
+      return switch (query) {
+        case BooleanQuery clauses ->
+            clauses.clauses().stream().mapToInt(clause -> rankOf(clause.query())).max().orElse(0);
+        case FuzzyQuery near -> near.getMaxEdits() - near.getTerm().bytes().length;
+        case AutomatonQuery _ -> 0;
+        default -> Integer.MIN_VALUE;
+      };
     }
 
     private TermSet wordsNear(FuzzyQuery query) {

@@ -11,6 +11,7 @@ import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
 import keystone.cypher.function.ScalarFunction;
@@ -190,6 +191,10 @@ final class Effects {
       case Clause.CallProcedure call -> {
         readAll();
         call.arguments().forEach(this::add);
+        if (call.procedure().access() == Procedure.Access.WRITE) {
+          changed.addAll(read);
+          deletes = true;
+        }
       }
     }
     return this;

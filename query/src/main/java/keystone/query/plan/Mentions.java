@@ -125,6 +125,7 @@ final class Mentions {
       case Clause.CallProcedure call -> {
         procedures.add(call.procedure());
         writes |= call.procedure().administers();
+        deletes |= call.procedure().access() == Procedure.Access.WRITE;
         call.arguments().forEach(add(call.where())::add);
       }
       // Expressions cannot hold these, so nothing asks what they mention.

@@ -28,7 +28,7 @@ public record Purpose(Kind kind, Kind reportedKind) {
   private static boolean isSystemCall(Procedure procedure) {
     return switch (procedure.access()) {
       case READ_SYSTEM, SCHEMA, WRITE_SYSTEM -> true;
-      case READ, TERMINATE -> false;
+      case READ, WRITE, TERMINATE -> false;
     };
   }
 }

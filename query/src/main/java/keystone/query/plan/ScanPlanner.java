@@ -114,7 +114,7 @@ final class ScanPlanner {
         new ScanStep(
             new ScannedVertices(label, read),
             join,
-            compile(search, join),
+            compile(search),
             context.indexes(false, label, Index::ready)));
     builder.scope.bind(node, new Binding.Vertex(read.slot(), label, false));
   }
@@ -136,7 +136,7 @@ final class ScanPlanner {
     int end = builder.newSlot();
     EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
     Scanned edges = new ScannedEdges(Text.of(link, false), edge, filters);
-    builder.add(new ScanStep(edges, join, compile(search, join), indexes));
+    builder.add(new ScanStep(edges, join, compile(search), indexes));
     uniqueness.addScannedEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
     if (syntax.arrow() == PathPattern.Arrow.EITHER) {
@@ -148,12 +148,8 @@ final class ScanPlanner {
     }
   }
 
-  /** A join shares one scan among a whole batch of rows, which beats a search for every few. */
-  private @Nullable PushedSearch compile(
-      @Nullable SearchPlanner search, @Nullable PushedFilter join) {
-    return search == null || !search.isReady() || (join != null && search.isCorrelated())
-        ? null
-        : search.compile(builder);
+  private @Nullable PushedSearch compile(@Nullable SearchPlanner search) {
+    return search == null ? null : search.compile(builder);
   }
 
   /** An undirected link matches each edge from each of its ends, and a self-loop once. */

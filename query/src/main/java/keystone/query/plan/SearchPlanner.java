@@ -25,7 +25,7 @@ final class SearchPlanner {
   private final Predicates predicates;
   private final String variable;
   private final Index index;
-  private final Expression property;
+  private final Expression.Property property;
   private final boolean hasRangeIndex;
   private final List<Expression> operands = new ArrayList<>();
   private final List<Terms> conjuncts = new ArrayList<>();
@@ -82,19 +82,13 @@ final class SearchPlanner {
         || tests.stream().anyMatch(test -> test.key().equals(first) && test.isExact());
   }
 
-  boolean isReady() {
-    return index.ready();
-  }
-
-  /** Whether it depends on the row. */
-  boolean isCorrelated() {
-    return operands.stream().anyMatch(operand -> !Mentions.of(operand).variables.isEmpty());
-  }
-
   PushedSearch compile(Builder builder) {
     List<Terms> all = List.copyOf(conjuncts);
     return new PushedSearch(
         index,
+        !index.onEdges() && builder.context.isKey(index.labelOrType(), property.key())
+            ? null
+            : builder.context.property(property.key()),
         operands.stream().map(builder::compile).toList(),
         values -> new TermQuery.AllOf(all.stream().map(terms -> terms.apply(values)).toList()));
   }

@@ -1,7 +1,10 @@
 package keystone.query.procedure;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
 import keystone.model.catalog.Index;
@@ -11,6 +14,7 @@ import keystone.query.fulltext.FullTextSearch;
 
 /** The procedures of full-text indexes. */
 final class FullTextProcedures {
+  private static final int SIDE_BY_SIDE = 8;
   private static final String PARAMETERS =
       "(indexName: STRING, queryString: STRING OR NULL, options?: MAP)";
 
@@ -20,14 +24,14 @@ final class FullTextProcedures {
               Access.READ,
               "db.index.fulltext.queryNodes" + PARAMETERS + " (node: NODE, score: FLOAT)",
               "The vertices that match a query, best first. The options are skip, limit and analyzer.",
-              call -> query(call, false)),
+              queries(false)),
           Definition.of(
               Access.READ,
               "db.index.fulltext.queryRelationships"
                   + PARAMETERS
                   + " (relationship: RELATIONSHIP, score: FLOAT)",
               "The edges that match a query, best first. The options are skip, limit and analyzer.",
-              call -> query(call, true)),
+              queries(true)),
           Definition.of(
               Access.READ,
               "db.index.fulltext.listAvailableAnalyzers() (analyzer: STRING, description: STRING, stopwords: LIST<STRING>)",
@@ -47,7 +51,26 @@ final class FullTextProcedures {
 
   private FullTextProcedures() {}
 
-  private static Stream<List<Object>> query(Call call, boolean onEdges) {
+  /** Side by side, so that storage nodes search for one row while the proxy scores another. */
+  private static Definition.Body queries(boolean onEdges) {
+    return new Definition.Batched(
+        SIDE_BY_SIDE,
+        calls -> {
+          List<List<List<?>>> rows = new ArrayList<>(Collections.nCopies(calls.size(), List.of()));
+          calls
+              .getFirst()
+              .execution()
+              .sideBySide(
+                  1,
+                  IntStream.range(0, calls.size())
+                      .<Runnable>mapToObj(
+                          i -> () -> rows.set(i, query(calls.get(i), onEdges).toList()))
+                      .toList());
+          return rows;
+        });
+  }
+
+  private static Stream<List<?>> query(Call call, boolean onEdges) {
     Index index =
         call.catalog().declaredIndexes().stream()
             .filter(each ->

@@ -54,20 +54,34 @@ public final class ProcedureStep extends StreamingStep {
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
     Column[] columns = Evaluator.evaluateAll(arguments, batch, execution);
-    for (int row = 0; row < batch.size(); row++) {
-      List<@Nullable Object> values = new ArrayList<>();
-      for (Column column : columns) {
-        values.add(column.value(row));
-      }
-      try (Memory.Scope _ = execution.memory().enter();
-          Stream<? extends List<?>> results =
-              body.rows(Call.checked(procedure, execution, values, read))) {
-        if (!push(results.iterator(), batch, row, next)) {
-          return false;
+    int together = body instanceof Definition.Batched batched ? batched.mostCalls() : 1;
+    for (int from = 0; from < batch.size(); from += together) {
+      try (Memory.Scope _ = execution.memory().enter()) {
+        List<Call> calls =
+            IntStream.range(from, Math.min(batch.size(), from + together))
+                .mapToObj(row -> callAt(row, columns, execution))
+                .toList();
+        List<List<List<?>>> ofEach =
+            body instanceof Definition.Batched batched ? batched.rowsOfEach().apply(calls) : null;
+        for (int i = 0; i < calls.size(); i++) {
+          try (Stream<? extends List<?>> results =
+              ofEach == null ? body.rows(calls.get(i)) : ofEach.get(i).stream()) {
+            if (!push(results.iterator(), batch, from + i, next)) {
+              return false;
+            }
+          }
         }
       }
     }
     return slots.length > 0 || next.accept(batch);
+  }
+
+  private Call callAt(int row, Column[] columns, Execution execution) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Column column : columns) {
+      values.add(column.value(row));
+    }
+    return Call.checked(procedure, execution, values, read);
   }
 
   private boolean push(Iterator<? extends List<?>> results, Batch batch, int row, Sink next) {

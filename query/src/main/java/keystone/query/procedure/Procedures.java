@@ -21,6 +21,7 @@ public final class Procedures {
             FullTextProcedures.ALL,
             FeedProcedures.ALL,
             IndexProcedures.ALL,
+            List.of(VertexMerge.DEFINITION),
             MetaProcedures.ALL,
             PolicyProcedures.ALL,
             RoleProcedures.ALL,

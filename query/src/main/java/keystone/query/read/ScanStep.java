@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.column.ValueColumn;
@@ -16,12 +17,12 @@ import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Rows;
+import keystone.model.search.TermQuery;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
 import keystone.query.execution.EdgesByEntry;
 import keystone.query.execution.Execution;
-import keystone.query.execution.Memory;
 import keystone.query.execution.PropertyName;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
@@ -42,6 +43,7 @@ public final class ScanStep extends StreamingStep {
   private final @Nullable PushedSearch search;
   private final Map<String, String> indexes;
   private int joinSlot;
+  private int searchSlot;
   private int[] outputs = {};
   private boolean countOnly;
   private boolean stopsEarly;
@@ -77,6 +79,14 @@ public final class ScanStep extends StreamingStep {
       joinSlot = properties.slotOf(Objects.requireNonNull(join.property()));
       demand.use(joinSlot);
     }
+    if (search != null && !search.isConstant()) {
+      PropertyName searched = search.property();
+      searchSlot =
+          searched == null
+              ? ((ScannedVertices) scanned).target().slot()
+              : properties.slotOf(searched);
+      demand.use(searchSlot);
+    }
     properties.define(demand);
     outputs =
         IntStream.concat(
@@ -102,34 +112,27 @@ public final class ScanStep extends StreamingStep {
 
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
-    // Which rows a search lets through varies, and that must not show in a stable order.
-    int together = search == null ? batch.size() : stable ? 1 : search.rowsPerScan();
-    if (together >= batch.size()) {
-      return scan(execution, batch, next);
-    }
-    for (int from = 0; from < batch.size(); from += together) {
-      int[] rows = IntStream.range(from, Math.min(batch.size(), from + together)).toArray();
-      try (Memory.Scope _ = execution.memory().enter()) {
-        if (!scan(execution, batch.select(rows, rows.length), next)) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
 
-  private boolean scan(Execution execution, Batch batch, Sink next) {
     List<Filter> filters = new ArrayList<>(PushedFilter.resolve(scanned.filters(), execution));
-    HashJoin pairing = null;
+    Pairing pairing = ScanStep::pairWithAll;
     if (join != null) {
-      pairing = new HashJoin(join.operand().evaluate(batch, execution));
-      if (pairing.values().isEmpty()) {
+      HashJoin equal = new HashJoin(join.operand().evaluate(batch, execution));
+      if (equal.values().isEmpty()) {
         return true;
       }
-      filters.add(pairing.filter(join.with(null, execution).property()));
+      filters.add(equal.filter(join.with(null, execution).property()));
+      pairing =
+          found -> {
+            equal.index(found.column(joinSlot));
+            return equal::partnersOf;
+          };
     }
-    if (search != null) {
-      filters.addAll(search.filters(execution, batch));
+    List<TermQuery> queries = search == null ? List.of() : search.queries(execution, batch);
+    if (search != null && !queries.isEmpty()) {
+      filters.addAll(search.filters(queries, execution.catalog()));
+      if (join == null && queries.size() > 1) {
+        pairing = found -> search.partners(queries, found.column(searchSlot), execution);
+      }
     }
     int[] tokens = properties.tokens(execution, 0);
     Limit limit =
@@ -179,16 +182,22 @@ public final class ScanStep extends StreamingStep {
     return found;
   }
 
-  private boolean pair(
-      Execution execution, Batch batch, Batch found, @Nullable HashJoin pairing, Sink next) {
-    if (pairing != null) {
-      pairing.index(found.column(joinSlot));
-    }
+  /** Gives, for some scanned rows, those that each incoming row may go with. */
+  private interface Pairing {
+    IntFunction<IntList> among(Batch found);
+  }
+
+  private static IntFunction<IntList> pairWithAll(Batch found) {
     IntList everything = IntArrayList.wrap(Columns.sequence(found.size()));
+    return _ -> everything;
+  }
+
+  private boolean pair(Execution execution, Batch batch, Batch found, Pairing pairing, Sink next) {
+    IntFunction<IntList> partners = pairing.among(found);
     IntArrayList left = new IntArrayList();
     IntArrayList right = new IntArrayList();
     for (int row = 0; row < batch.size(); row++) {
-      right.addAll(pairing == null ? everything : pairing.partnersOf(row));
+      right.addAll(partners.apply(row));
       while (left.size() < right.size()) {
         left.add(row);
       }
@@ -210,6 +219,7 @@ public final class ScanStep extends StreamingStep {
   public Description describe() {
     Optional<String> index =
         Optional.ofNullable(search)
+            .filter(terms -> terms.index().ready())
             .map(terms -> terms.index().name())
             .or(() -> leadingProperties().map(indexes::get).filter(Objects::nonNull).findFirst());
     return new Description(

@@ -5,10 +5,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import keystone.model.Direction;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.Column;
@@ -168,16 +166,8 @@ public final class DeleteStep extends WritingStep {
   }
 
   private static void deleteEdges(Mutations mutations, VertexId near, Rows rows, int group) {
-    boolean outgoing = rows.direction(group) == Direction.OUT;
     for (int row = rows.start(group); row < rows.end(group); row++) {
-      VertexId far = rows.vertices().get(row);
-      mutations.delete(
-          new EdgeValue(
-              rows.edgeIds().getLong(row),
-              rows.type(group),
-              outgoing ? near : far,
-              outgoing ? far : near,
-              rows.wholeRows().isEmpty() ? PropertyMap.EMPTY : rows.wholeRows().get(row)));
+      mutations.delete(rows.edge(near, group, row));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import keystone.model.io.ByteReader;
+import keystone.model.search.Postings;
 import keystone.model.search.TermQuery;
 import keystone.store.column.Chunk;
 import keystone.store.manifest.HashRange;
@@ -56,7 +57,8 @@ public record Hits(List<OnPage> found, long lastHash, Pages pages) {
           return new Hits(found, left.from() - 1, pages);
         }
         BitSet rows =
-            searched.computeIfAbsent(run.postings(), postings -> postings.find(query, pages, work));
+            searched.computeIfAbsent(
+                run.postings(), postings -> postings.find(query, pages::page, work));
         if (rows != null) {
           count += rows.cardinality();
           addByPage(run, rows, wanted, found);

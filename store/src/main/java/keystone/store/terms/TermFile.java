@@ -3,6 +3,7 @@ package keystone.store.terms;
 import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.search.Postings;
 import keystone.store.manifest.HashRange;
 import keystone.store.page.Footer;
 import keystone.store.page.PageWriter;

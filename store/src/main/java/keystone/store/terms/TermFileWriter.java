@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.io.ByteWriter;
+import keystone.model.search.Postings;
 import keystone.model.search.Search;
 import keystone.store.column.Chunk;
 import keystone.store.column.ChunkCuts;

@@ -1,24 +1,18 @@
 package keystone.store.terms;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.IndexType;
-import keystone.model.io.ByteReader;
-import keystone.model.io.ByteWriter;
+import keystone.model.search.InvertedRows;
 import keystone.model.search.TermQuery;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shapes;
 import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An inverted index of a memory table, which may hold minutes of writes.
@@ -27,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * stretches as they need them, so writes pay nothing. Any thread may call.
  */
 public final class UnflushedTerms {
-  private static final int PAGE_BYTES = 1024;
 
   /** Inverting an entry costs about as much as testing this many packed rows. */
   private static final int COST_OF_AN_ENTRY = 128;
@@ -43,15 +36,6 @@ public final class UnflushedTerms {
   public record Subject(
       boolean onEdges, int labelOrTag, IndexType type, List<Integer> properties) {}
 
-  /** Some entries of the table, by their terms. */
-  private record Inverted(Postings postings, List<byte[]> pages, int[] offsets) {
-    long memoryBytes() {
-      return postings.memoryBytes()
-          + pages.stream().mapToLong(page -> page.length).sum()
-          + (long) Integer.BYTES * offsets.length;
-    }
-  }
-
   /**
    * The entries between two offsets.
    *
@@ -62,8 +46,8 @@ public final class UnflushedTerms {
       int from,
       int to,
       boolean isFull,
-      Inverted rows,
-      Inverted patches,
+      InvertedRows rows,
+      InvertedRows patches,
       int[] others,
       int otherTokens) {}
 
@@ -105,13 +89,9 @@ public final class UnflushedTerms {
   }
 
   private void visit(
-      Inverted entries, TermQuery query, LongConsumer work, Consumer<Entry> visitor) {
-    if (entries.offsets.length > 0) {
-      BitSet found =
-          requireNonNull(
-              entries.postings.find(
-                  query, (page, _) -> new ByteReader(entries.pages.get((int) page)), work));
-      int[] offsets = found.stream().map(row -> entries.offsets[row]).toArray();
+      InvertedRows entries, TermQuery query, LongConsumer work, Consumer<Entry> visitor) {
+    int[] offsets = entries.find(query, work);
+    if (offsets.length > 0) {
       table.forEachAt(offsets, 0, offsets.length, visitor);
     }
   }
@@ -137,28 +117,8 @@ public final class UnflushedTerms {
     return all;
   }
 
-  private final class Gathered {
-    final Postings.Builder postings = new Postings.Builder(subject.type, subject.properties);
-    final IntArrayList offsets = new IntArrayList();
-
-    void add(Entry entry, @Nullable String key, IntFunction<@Nullable Object> row) {
-      if (postings.add(key, row)) {
-        offsets.add(entry.offset());
-      }
-    }
-
-    Inverted invert() {
-      List<byte[]> pages = new ArrayList<>();
-      ByteWriter out = new ByteWriter();
-      postings.write(
-          page -> {
-            pages.add(page.toArray());
-            return pages.size() - 1L;
-          },
-          PAGE_BYTES,
-          out);
-      return new Inverted(new Postings(new ByteReader(out.toArray())), pages, offsets.toIntArray());
-    }
+  private InvertedRows.Builder newBuilder() {
+    return new InvertedRows.Builder(subject.type, subject.properties);
   }
 
   /** Appends stretches for the entries that it is given. */
@@ -168,8 +128,8 @@ public final class UnflushedTerms {
     private final LongConsumer work;
     private final Chunk chunk = new Chunk();
     private final IntArrayList others = new IntArrayList();
-    private Gathered rows = new Gathered();
-    private Gathered patches = new Gathered();
+    private InvertedRows.Builder rows = newBuilder();
+    private InvertedRows.Builder patches = newBuilder();
     private int otherTokens;
     private int from;
 
@@ -187,22 +147,22 @@ public final class UnflushedTerms {
           : !entry.isRow() || entry.kind() == Entry.DELETE || entry.label() != subject.labelOrTag) {
         return;
       }
-      if (rows.postings.memoryBytes() + patches.postings.memoryBytes() > MOST_BUILDER_BYTES) {
+      if (rows.memoryBytes() + patches.memoryBytes() > MOST_BUILDER_BYTES) {
         endAt(entry.offset(), true);
       }
       work.accept(COST_OF_AN_ENTRY);
       if (subject.onEdges) {
         Chunk edge = entry.edge(shapes, chunk);
-        rows.add(entry, null, token -> edge.valueOf(token, 0));
+        rows.add(entry.offset(), null, token -> edge.valueOf(token, 0));
       } else if (entry.kind() == Entry.PUT) {
-        rows.add(entry, entry.text(), entry.properties()::get);
+        rows.add(entry.offset(), entry.text(), entry.properties()::get);
       } else {
         addPatch(entry, entry.properties());
       }
     }
 
     private void addPatch(Entry entry, PropertyMap patch) {
-      patches.add(entry, null, patch::get);
+      patches.add(entry.offset(), null, patch::get);
       int tokens = 0;
       for (int i = 0; i < patch.size(); i++) {
         tokens |= subject.properties.contains(patch.keyAt(i)) ? 0 : Entry.maskOf(patch.keyAt(i));
@@ -216,9 +176,9 @@ public final class UnflushedTerms {
     void endAt(int to, boolean isFull) {
       made.add(
           new Stretch(
-              from, to, isFull, rows.invert(), patches.invert(), others.toIntArray(), otherTokens));
-      rows = new Gathered();
-      patches = new Gathered();
+              from, to, isFull, rows.build(), patches.build(), others.toIntArray(), otherTokens));
+      rows = newBuilder();
+      patches = newBuilder();
       others.clear();
       otherTokens = 0;
       from = to;

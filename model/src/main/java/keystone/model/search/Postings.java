@@ -1,4 +1,4 @@
-package keystone.store.terms;
+package keystone.model.search;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,10 +10,6 @@ import keystone.model.catalog.IndexType;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.Filter;
-import keystone.model.search.TermQuery;
-import keystone.model.search.TermScheme;
-import keystone.model.search.TermSet;
-import keystone.store.page.Pages;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * postings = rowCount fieldCount (present:byte dictionary?)*
  * </pre>
  */
-final class Postings {
+public final class Postings {
   private static final int MAX_TERMS_PER_ROW = 1 << 16;
   private static final TermSet.Exact UNLISTED = new TermSet.Exact(new byte[0]);
   private static final int BYTES_PER_PAGE = 80;
@@ -36,12 +32,18 @@ final class Postings {
   private final long memoryBytes;
 
   /** Keeps pages. */
-  interface PageStore {
+  public interface PageStore {
     /** Returns the page's offset. The buffer then has its size. */
     long append(ByteWriter page);
   }
 
-  Postings(ByteReader in) {
+  /** Gives pages back. */
+  public interface PageSource {
+    /** Null if it is not at hand. */
+    @Nullable ByteReader page(long offset, int sizeBytes);
+  }
+
+  public Postings(ByteReader in) {
     int start = in.position();
     rows = in.readVarInt();
     fields = new TermDictionary[in.readCount()];
@@ -54,7 +56,7 @@ final class Postings {
     memoryBytes = in.position() - start + pages * BYTES_PER_PAGE;
   }
 
-  long memoryBytes() {
+  public long memoryBytes() {
     return memoryBytes;
   }
 
@@ -63,7 +65,7 @@ final class Postings {
    *
    * @param work is told what this costs, in tests of packed rows
    */
-  @Nullable BitSet find(TermQuery query, Pages pages, LongConsumer work) {
+  public @Nullable BitSet find(TermQuery query, PageSource pages, LongConsumer work) {
     Finder finder = new Finder(pages, work);
     long[] found = finder.noRows();
     finder.mark(query, found);
@@ -74,11 +76,11 @@ final class Postings {
   }
 
   private final class Finder {
-    private final Pages pages;
+    private final PageSource pages;
     private final LongConsumer work;
     boolean isComplete = true;
 
-    Finder(Pages pages, LongConsumer work) {
+    Finder(PageSource pages, LongConsumer work) {
       this.pages = pages;
       this.work = work;
     }
@@ -123,14 +125,14 @@ final class Postings {
   }
 
   /** Gathers rows, and writes their postings once. */
-  static final class Builder {
+  public static final class Builder {
     private final TermScheme scheme;
     private final List<Integer> properties;
     private final @Nullable DictionaryBuilder[] fields;
     private int rows;
     private int termsOfRow;
 
-    Builder(IndexType type, List<Integer> properties) {
+    public Builder(IndexType type, List<Integer> properties) {
       this.scheme = type.terms();
       this.properties = properties;
       fields = new DictionaryBuilder[properties.size()];
@@ -141,7 +143,7 @@ final class Postings {
      *
      * @param key the vertex's key, if that is a string
      */
-    boolean add(@Nullable String key, IntFunction<@Nullable Object> row) {
+    public boolean add(@Nullable String key, IntFunction<@Nullable Object> row) {
       boolean covered = false;
       termsOfRow = 0;
       for (int field = 0; field < fields.length; field++) {
@@ -165,11 +167,11 @@ final class Postings {
       return covered;
     }
 
-    int rows() {
+    public int rows() {
       return rows;
     }
 
-    long memoryBytes() {
+    public long memoryBytes() {
       long bytes = 0;
       for (DictionaryBuilder field : fields) {
         bytes += field == null ? 0 : field.memoryBytes();
@@ -177,7 +179,7 @@ final class Postings {
       return bytes;
     }
 
-    void write(PageStore store, int pageBytes, ByteWriter out) {
+    public void write(PageStore store, int pageBytes, ByteWriter out) {
       out.writeVarInt(rows);
       out.writeVarInt(fields.length);
       for (DictionaryBuilder field : fields) {

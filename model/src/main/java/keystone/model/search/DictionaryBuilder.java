@@ -1,4 +1,4 @@
-package keystone.store.terms;
+package keystone.model.search;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;

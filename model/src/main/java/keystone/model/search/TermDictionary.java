@@ -1,12 +1,10 @@
-package keystone.store.terms;
+package keystone.model.search;
 
 import java.util.List;
 import java.util.function.LongConsumer;
 import keystone.model.BloomFilter;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.model.search.TermSet;
-import keystone.store.page.Pages;
 
 /**
  * What is kept in memory of one field's sorted terms, for one run of rows. Each term has
@@ -66,7 +64,7 @@ final class TermDictionary {
   }
 
   /** Sets the bits of the rows that have one of some terms. False if a page was not at hand. */
-  boolean mark(TermSet terms, long[] rows, Pages source, LongConsumer work) {
+  boolean mark(TermSet terms, long[] rows, Postings.PageSource source, LongConsumer work) {
     return (terms instanceof TermSet.Exact(byte[] term)
             && !filter.mayContain(hashOf(term, 0, term.length)))
         || markBetween(0, pages.size(), terms, rows, source, work) == 0;
@@ -74,7 +72,7 @@ final class TermDictionary {
 
   /** Returns how many pages were not at hand. */
   private int markBetween(
-      int from, int to, TermSet terms, long[] rows, Pages source, LongConsumer work) {
+      int from, int to, TermSet terms, long[] rows, Postings.PageSource source, LongConsumer work) {
     if (from == to || !terms.mayOverlap(pages.get(from).first, pages.get(to - 1).last)) {
       return 0;
     }
@@ -98,6 +96,7 @@ final class TermDictionary {
     int termsEnd = page.position() + termsBytes;
     int postingsAt = termsEnd;
     int ruledOutAt = TermSet.MATCH;
+    TermSet.Cursor cursor = terms.cursor();
     while (page.position() < termsEnd) {
       int shared = page.readByte();
       int restLength = page.readByte();
@@ -105,7 +104,7 @@ final class TermDictionary {
       int postingsBytes = page.readVarInt();
       if (ruledOutAt == TermSet.MATCH || shared < ruledOutAt) {
         System.arraycopy(page.array(), restAt, term, shared, restLength);
-        ruledOutAt = terms.match(term, shared + restLength);
+        ruledOutAt = cursor.match(term, shared, shared + restLength);
         if (ruledOutAt == TermSet.MATCH) {
           markPostings(new ByteReader(page.array(), postingsAt, postingsBytes), rows);
           if (terms instanceof TermSet.Exact) {
