@@ -1,10 +1,12 @@
 package keystone.acceptance.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.acceptance.Keystone;
@@ -54,6 +56,8 @@ final class DrillsTest {
             S3BlobStore.open(
                 S3Settings.local(List.of(URI.create("http://" + wider.addresses("blob")))))) {
       Payments payments = pay(cluster);
+      cluster.query("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+      Map<String, Object> cursor = cluster.query("CALL db.cdc.current()").getFirst().asMap();
       String to = "--to-endpoint=http://" + wider.addresses("blob");
       assertThat(cluster.run("backup", "--to-endpoint=http://" + cluster.addresses("blob")).err())
           .contains("the cluster's own");
@@ -96,6 +100,14 @@ final class DrillsTest {
       assertThat(staged).isNotEmpty();
       assertThat(objects(bucket, finished)).as("what was not made twice").isSubsetOf(staged);
       assertThat(Payments.graphOf(wider.driver())).isEqualTo(payments.graphAt(Long.MAX_VALUE));
+      assertThatThrownBy(() -> wider.query("CALL db.cdc.query($id)", cursor))
+          .hasMessageContaining("before a restore");
+      assertThat(
+              wider
+                  .query(
+                      "CALL db.cdc.earliest() YIELD id AS first CALL db.cdc.query(first, [{select: 'import'}]) YIELD event RETURN event.types")
+                  .toString())
+          .contains("PAID");
       wider.run("admin erase").succeeded();
       assertThat(objects(bucket, ".*-made")).isEmpty();
       assertThat(Payments.graphOf(wider.driver())).isEqualTo(payments.graphAt(Long.MAX_VALUE));

@@ -102,7 +102,7 @@ public sealed interface Change {
    * Asks for the transaction's events in this partition (D1). It comes first there, takes no hold
    * and stores nothing.
    *
-   * @param vertex any vertex of the partition
+   * @param vertex that of the change which follows it
    * @param origin what the proxy says of the transaction, which storage nodes only pass on
    */
   record Capture(VertexId vertex, byte[] origin) implements Change {}

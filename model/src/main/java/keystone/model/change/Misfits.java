@@ -25,9 +25,12 @@ public final class Misfits {
         };
   }
 
-  /** Whether a partition must refuse a change. An attached segment's vertex means nothing. */
+  /**
+   * Whether a partition must refuse a change. The vertex of an attached segment or a capture means
+   * nothing.
+   */
   public static boolean isMisfit(Change change, int partition, int partitionCount) {
-    return !(change instanceof Change.AttachSegment)
+    return !(change instanceof Change.AttachSegment || change instanceof Change.Capture)
         && (isMalformed(change) || change.vertex().partition(partitionCount) != partition);
   }
 
