@@ -22,6 +22,7 @@ import keystone.proxy.locate.Refresher;
 import keystone.proxy.management.ManagementServices;
 import keystone.proxy.management.Roster;
 import keystone.proxy.management.SignIns;
+import keystone.proxy.outliers.FilterSharing;
 import keystone.proxy.read.ReadCounts;
 import keystone.proxy.read.ReadRouter;
 import keystone.proxy.system.Administration;
@@ -50,6 +51,7 @@ public final class ProxyLoop implements Database {
   private final ProcessServices process;
   private final ReadRouter reads;
   private final Refresher refresher;
+  private final FilterSharing sharing;
   private final GraphServices graph;
   private final Committer committer;
   private final Watchdog watchdog;
@@ -67,6 +69,7 @@ public final class ProxyLoop implements Database {
     reads =
         new ReadRouter(loop, network, process.hub()::routing, process.relays(), process.values());
     refresher = new Refresher(network, directory, process.values());
+    sharing = new FilterSharing(loop, network, directory);
     committer =
         new Committer(loop, network, directory, reads::relayTo, process.limits().roundBytes());
     graph =
@@ -163,7 +166,8 @@ public final class ProxyLoop implements Database {
 
   /** Gives this loop the process's background jobs. Any thread may call, once. */
   public void startBackgroundJobs() {
-    new BackgroundJobs(loop, this::administer, process.outliers(), refresher, process.memory())
+    new BackgroundJobs(
+            loop, this::administer, process.outliers(), sharing, refresher, process.memory())
         .start();
   }
 

@@ -1,5 +1,7 @@
 package keystone.proxy.outliers;
 
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import keystone.model.VertexHash;
 
 /**
@@ -38,6 +40,26 @@ final class BlockedBloomFilter {
       missing |= bitsOf(choices) & ~words[first + word];
     }
     return missing == 0;
+  }
+
+  int wordCount() {
+    return words.length;
+  }
+
+  /** So many of its words, or those that are left. */
+  byte[] copy(int from, int most) {
+    int count = Math.min(most, words.length - from);
+    ByteBuffer bytes = ByteBuffer.allocate(count * Long.BYTES);
+    bytes.asLongBuffer().put(words, from, count);
+    return bytes.array();
+  }
+
+  /** Adds what {@link #copy} gave of a filter with the same capacity. */
+  void addAll(int from, byte[] copied) {
+    LongBuffer added = ByteBuffer.wrap(copied).asLongBuffer();
+    for (int word = from; added.hasRemaining(); word++) {
+      words[word] |= added.get();
+    }
   }
 
   private int firstWord(long hash) {

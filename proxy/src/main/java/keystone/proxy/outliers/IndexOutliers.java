@@ -1,5 +1,6 @@
 package keystone.proxy.outliers;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import keystone.model.catalog.CommonValue;
 import keystone.model.column.VertexColumn;
@@ -24,6 +25,9 @@ final class IndexOutliers {
   /** Whether a fetch could have used a filter since upkeep last cleared this. */
   volatile boolean wanted;
 
+  /** All outliers since the process began to wait for a filter, or null if it lacks some. */
+  private @Nullable LongArrayList backlog;
+
   private volatile boolean sampling = true;
   private VertexSet sample = new VertexSet(0);
 
@@ -46,6 +50,9 @@ final class IndexOutliers {
       invalidate();
       return;
     }
+    if (backlog != null) {
+      backlog.addElements(backlog.size(), hashes);
+    }
     for (OutlierFilter filter : new OutlierFilter[] {current, next}) {
       if (filter != null) {
         filter.add(hashes);
@@ -53,7 +60,32 @@ final class IndexOutliers {
     }
   }
 
+  /** Starts to keep the outliers that another proxy's filter may lack. */
+  synchronized void startBacklog() {
+    backlog = new LongArrayList();
+  }
+
+  synchronized boolean hasBacklog() {
+    return backlog != null;
+  }
+
+  synchronized void dropBacklog() {
+    backlog = null;
+  }
+
+  /** Makes a filter the next, with the backlog in it. Returns false if there is none. */
+  synchronized boolean endBacklogIn(OutlierFilter filter) {
+    if (backlog == null) {
+      return false;
+    }
+    filter.add(backlog.toLongArray());
+    backlog = null;
+    next = filter;
+    return true;
+  }
+
   synchronized void invalidate() {
+    dropBacklog();
     for (OutlierFilter filter : new OutlierFilter[] {current, next}) {
       if (filter != null) {
         filter.invalidate();

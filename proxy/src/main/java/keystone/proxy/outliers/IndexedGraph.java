@@ -25,6 +25,9 @@ public interface IndexedGraph {
   /** The newest catalog that the process has heard of. */
   Catalog knownCatalog();
 
+  /** The number of a version that is taken after this call. */
+  long newVersion();
+
   /** Does background work at a version that is taken after this call, perhaps more than once. */
   <T> T inBackground(Function<Version, T> work);
 

@@ -1,6 +1,7 @@
 package keystone.proxy.outliers;
 
 import keystone.model.catalog.CommonValue;
+import keystone.wire.filters.FilterPoll;
 
 /**
  * At least the vertices that lack an index's common value, at every version from the one that it
@@ -28,6 +29,25 @@ final class OutlierFilter {
       hashes.add(hash);
     }
     count += outliers.length;
+  }
+
+  synchronized void addBits(int firstWord, byte[] copied) {
+    hashes.addAll(firstWord, copied);
+  }
+
+  /** For reading only. */
+  BlockedBloomFilter bits() {
+    return hashes;
+  }
+
+  FilterPoll.Copy describe(long name, long through) {
+    return new FilterPoll.Copy(name, capacity, count(), builtAt, through);
+  }
+
+  /** Says that it has all of a copy's bits. */
+  synchronized void markLoaded(FilterPoll.Copy copy) {
+    count += copy.count();
+    markBuilt(copy.builtAt());
   }
 
   boolean mayContain(long hash) {

@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Index;
 import keystone.model.column.VertexColumn;
@@ -25,13 +27,15 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.runtime.Loop;
+import keystone.wire.filters.FilterPoll;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds common values among the indexed properties that queries fetch, builds their filters, and
- * withdraws those that are written too often. None of its choices can change an answer.
+ * Finds common values among the indexed properties that queries fetch, builds or loads their
+ * filters, and withdraws those that are written too often. None of its choices can change an
+ * answer.
  */
 public final class OutlierUpkeep {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierUpkeep.class);
@@ -58,13 +62,20 @@ public final class OutlierUpkeep {
   private final Loop loop;
   private final OutlierFilters filters;
   private final IndexedGraph graph;
+  private final FilterSharing sharing;
   private final MemoryBudget memory;
   private final Map<Integer, Upkeep> byIndex = new TreeMap<>();
 
-  public OutlierUpkeep(Loop loop, OutlierFilters filters, IndexedGraph graph, MemoryBudget memory) {
+  public OutlierUpkeep(
+      Loop loop,
+      OutlierFilters filters,
+      IndexedGraph graph,
+      FilterSharing sharing,
+      MemoryBudget memory) {
     this.loop = loop;
     this.filters = filters;
     this.graph = graph;
+    this.sharing = sharing;
     this.memory = memory;
   }
 
@@ -93,6 +104,7 @@ public final class OutlierUpkeep {
     private MemoryBudget.Account account = memory.open();
     private boolean wasDeclared;
     private long expectedCount;
+    private long backlogAfter;
     private long windowStartNanos = loop.nowNanos();
     private long nextSampleNanos = loop.nowNanos();
     private long nextBuildNanos = loop.nowNanos();
@@ -106,6 +118,7 @@ public final class OutlierUpkeep {
       OutlierFilter filter = outliers.current;
       if (filter != null && (common == null || !filter.isValid())) {
         keep(null);
+        sharing.withdraw(index.id());
       }
       long nowNanos = loop.nowNanos();
       if (wasDeclared && common == null) {
@@ -118,8 +131,38 @@ public final class OutlierUpkeep {
       } else if (common == null && nowNanos - nextSampleNanos >= 0) {
         lookForCommonValue(index);
       } else if (common != null && nowNanos - nextBuildNanos >= 0 && needsBuild()) {
-        outliers.wanted = false;
-        build(index, common);
+        obtain(index, common);
+        return;
+      } else if (common != null && filter != null && filter.isValid() && !filter.isOverfull()) {
+        sharing.offer(index.id(), filter);
+      }
+      outliers.dropBacklog();
+    }
+
+    /** Loads a copy of another proxy's filter, or builds one, or waits for either (R11e). */
+    private void obtain(Index index, CommonValue common) {
+      if (backlogAfter == 0 || !outliers.hasBacklog()) {
+        // It hears of outliers from before its version is taken, so none falls between the two.
+        backlogAfter = 0;
+        outliers.startBacklog();
+        backlogAfter = graph.newVersion();
+      }
+
+      FilterPoll.Reply advice = sharing.ask(index.id(), backlogAfter);
+      FilterPoll.Copy copy = advice == null ? null : advice.toLoad();
+      if (copy != null) {
+        make(index, common, copy.capacity(), filter -> sharing.load(copy, filter));
+      } else if (advice != null && advice.hasTurn()) {
+        long capacity = Math.max(MIN_CAPACITY, expectedCount + expectedCount / 2);
+        make(
+            index,
+            common,
+            capacity,
+            filter ->
+                sharing.keepingTurn(
+                    index.id(),
+                    backlogAfter,
+                    () -> graph.inBackground(version -> fill(filter, index, version))));
       }
     }
 
@@ -170,9 +213,10 @@ public final class OutlierUpkeep {
     }
 
     /** A first build may find its filter too small, and so serves to count for the second. */
-    private void build(Index index, CommonValue common) {
+    private void make(
+        Index index, CommonValue common, long capacity, Predicate<OutlierFilter> filler) {
+      outliers.wanted = false;
       OutlierFilter old = outliers.current;
-      long capacity = Math.max(MIN_CAPACITY, expectedCount + expectedCount / 2);
       MemoryBudget.Account newAccount = memory.open();
       try {
         newAccount.charge(capacity * BlockedBloomFilter.BITS_PER_HASH / Byte.SIZE);
@@ -188,14 +232,14 @@ public final class OutlierUpkeep {
       }
       long startNanos = loop.nowNanos();
       OutlierFilter filter = new OutlierFilter(common, capacity);
-      // It hears of outliers from before its version is taken, so none falls between the two.
-      outliers.setFilters(old, filter);
+
       try {
-        if (graph.inBackground(version -> fill(filter, index, version))) {
+        if (outliers.endBacklogIn(filter)
+            && isDeclared(filter, index, graph.knownCatalog())
+            && filler.test(filter)) {
           expectedCount = filter.count();
           keep(filter);
           account = newAccount;
-          LOG.info("Built the filter of {} outliers for the index {}", expectedCount, index.name());
         }
       } finally {
         if (!filter.equals(outliers.current)) {
@@ -209,8 +253,7 @@ public final class OutlierUpkeep {
     }
 
     private boolean fill(OutlierFilter filter, Index index, IndexedGraph.Version version) {
-      Index current = version.catalog().index(index.id());
-      if (current == null || !Objects.equals(current.common(), filter.common)) {
+      if (!isDeclared(filter, index, version.catalog())) {
         return false;
       }
       Filter differs =
@@ -224,7 +267,13 @@ public final class OutlierUpkeep {
             filter.add(hashes);
           });
       filter.markBuilt(version.number());
+      LOG.info("Built the filter of {} outliers for the index {}", filter.count(), index.name());
       return true;
+    }
+
+    private static boolean isDeclared(OutlierFilter filter, Index index, Catalog catalog) {
+      Index current = catalog.index(index.id());
+      return current != null && Objects.equals(current.common(), filter.common);
     }
 
     /** Gives readers this filter, and frees the one that they had. */

@@ -22,6 +22,11 @@ record BackgroundGraph(Administration administration) implements IndexedGraph {
   }
 
   @Override
+  public long newVersion() {
+    return administration.read(_ -> administration.knownVersion());
+  }
+
+  @Override
   public <T> T inBackground(Function<Version, T> work) {
     return administration.readPinned(pinned -> work.apply(new PinnedVersion(pinned)));
   }

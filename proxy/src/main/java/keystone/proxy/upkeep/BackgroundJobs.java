@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.locate.Refresher;
+import keystone.proxy.outliers.FilterSharing;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.records.Janitor;
@@ -21,6 +22,7 @@ public record BackgroundJobs(
     Loop loop,
     Supplier<Administration> administrations,
     OutlierFilters outliers,
+    FilterSharing sharing,
     Refresher locators,
     MemoryBudget memory) {
   /** Any thread may call, once. */
@@ -40,7 +42,8 @@ public record BackgroundJobs(
   }
 
   private void keepOutliers(Administration own) {
-    OutlierUpkeep upkeep = new OutlierUpkeep(loop, outliers, new BackgroundGraph(own), memory);
+    OutlierUpkeep upkeep =
+        new OutlierUpkeep(loop, outliers, new BackgroundGraph(own), sharing, memory);
     new Janitor(loop, own)
         .repeat("The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review);
   }

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.read.ReadSpec;
 import keystone.runtime.Fiber;
+import keystone.wire.Message;
 import keystone.wire.directory.ForwardedTick;
 import keystone.wire.directory.Tick;
+import keystone.wire.filters.FilterPoll;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,61 @@ class OutlierTest {
     assertThat(cluster.messages).hasAtLeastOneElementOfType(Read.class);
     cluster.losesTicks = false;
     assertThat(cluster.await(seen)).isEqualTo("[true]");
+  }
+
+  @Test
+  void aProxyLoadsAnothersFilterAndAddsWhatWasWrittenMeanwhile() {
+    learn(FLAGS);
+    cluster.run(1, "MATCH (a:Account {id: 1}) SET a.flagged = true");
+    assertThat(cluster.run(0, FLAGS)).isEqualTo("[7, 600, 600]");
+    cluster.messages.clear();
+    cluster.runUntil(() ->
+        cluster.messages.stream()
+            .anyMatch(sent -> sent instanceof FilterPoll poll && poll.uploaded() != null));
+    cluster.run(1, "MATCH (a:Account {id: 2}) SET a.flagged = true");
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.messages).noneMatch(OutlierTest::isScan);
+    cluster.messages.clear();
+    assertThat(cluster.run(0, FLAGS)).isEqualTo("[8, 600, 600]");
+    assertThat(fetched()).isEqualTo(8);
+  }
+
+  @Test
+  void aCopyFromBeforeAProxyMissedOutliersIsNotLoaded() {
+    learn(FLAGS);
+    cluster.run(0, FLAGS);
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.unheard(() -> {
+      cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
+      cluster.floodOutlierLog();
+    });
+    learn(FLAGS);
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
+  }
+
+  @Test
+  void oneProxyScansAtATimeAndAnotherTakesOverIfItDies() {
+    cluster.setCommonValue("flags", false);
+    Set<Integer> scanners = new HashSet<>();
+    boolean[] answered = {false};
+    cluster
+        .simulation
+        .network()
+        .setTap((from, _, message) -> {
+          if (isScan(message) && ((Read) message).background()) {
+            scanners.add(from.contains("proxy-0") ? 0 : 1);
+          }
+          return answered[0] || !isScan(message);
+        });
+    cluster.run(0, FLAGS);
+    cluster.run(1, FLAGS);
+    cluster.simulation.runFor(Duration.ofSeconds(8));
+    assertThat(scanners).hasSize(1);
+
+    cluster.killProxy(scanners.iterator().next());
+    answered[0] = true;
+    cluster.runUntil(() -> scanners.size() == 2);
   }
 
   @Test
@@ -180,7 +239,7 @@ class OutlierTest {
         .simulation
         .network()
         .setTap((_, _, message) -> {
-          if (message instanceof Read read && read.spec() instanceof ReadSpec.Scan) {
+          if (isScan(message)) {
             scanned[0] = true;
             return false;
           }
@@ -226,7 +285,7 @@ class OutlierTest {
         .network()
         .setTap((_, _, message) -> {
           cluster.messages.add(message);
-          return pass || !(message instanceof Read read && read.spec() instanceof ReadSpec.Scan);
+          return pass || !isScan(message);
         });
   }
 
@@ -234,6 +293,14 @@ class OutlierTest {
   private long fetchedBy(String query, String answer) {
     cluster.messages.clear();
     assertThat(cluster.run(1, query)).isEqualTo(answer);
+    return fetched();
+  }
+
+  private static boolean isScan(Message message) {
+    return message instanceof Read read && read.spec() instanceof ReadSpec.Scan;
+  }
+
+  private long fetched() {
     return cluster.messages.stream()
         .filter(message -> message instanceof Read read && read.spec() instanceof ReadSpec.Fetch)
         .map(message -> ((Read) message).input().vertices())

@@ -57,5 +57,10 @@ public final class StorageTags {
   public static final int REBUILT_COPY = 126;
   public static final int REBUILT_COPY_REPLY = 127;
 
+  // Between proxies, by way of nodes.
+  public static final int FILTER_POLL = 86;
+  public static final int FILTER_POLL_REPLY = 87;
+  public static final int FILTER_PIECE = 94;
+
   private StorageTags() {}
 }
