@@ -1,5 +1,6 @@
 package keystone.store.index;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -277,11 +278,9 @@ public final class IndexWriter implements EntryWriter {
         int token = properties[column];
         Arrays.setAll(values[column], row -> entries.value(row, token));
       }
-      order = sorter.identity(count);
-      IntArrays.mergeSort(order, 0, count, (a, b) -> compare(values, a, b));
+      order = EntryOrder.of(values);
       for (int i = 0; i < count; i++) {
-        int row = order[i];
-        addHashes(column -> values[column][row], hashes);
+        int row = i; addHashes(column -> values[column][row], hashes);
       }
     }
     writeRun(entries, order, hashes);
@@ -322,14 +321,6 @@ public final class IndexWriter implements EntryWriter {
     runCount++;
   }
 
-  private static int compare(@Nullable Object[][] columns, int a, int b) {
-    int sign = 0;
-    for (int column = 0; sign == 0 && column < columns.length; column++) {
-      sign = ByteLists.storedOrder(columns[column][a], columns[column][b]);
-    }
-    return sign;
-  }
-
   private void writeFence(RowBuffer rows, int row, ByteWriter out) {
     for (int token : properties) {
       ValueCodec.write(out, rows.value(row, token));
@@ -338,27 +329,7 @@ public final class IndexWriter implements EntryWriter {
 
   /** A run's filter holds each first value and, for a composite index, each whole entry. */
   private void addHashes(IntFunction<@Nullable Object> values, LongArrayList hashes) {
-    long first = ValueHash.of(values.apply(0));
-    if (properties.length == 1) {
-      addUnlessRepeated(first, hashes);
-      return;
-    }
-    List<@Nullable Object> entry = new ArrayList<>();
-    for (int column = 0; column < properties.length; column++) {
-      entry.add(values.apply(column));
-    }
-    // The first value's hash is kept last, where the next entry looks for it.
-    long whole = ValueHash.ofAll(entry);
-    if (!hashes.isEmpty() && hashes.topLong() == first) {
-      hashes.popLong();
-    }
-    addUnlessRepeated(whole, hashes);
-    hashes.add(first);
-  }
-
-  private static void addUnlessRepeated(long hash, LongArrayList hashes) {
-    if (hashes.isEmpty() || hashes.topLong() != hash) {
-      hashes.add(hash);
-    }
-  }
+hashes.add(ValueHash.of(values.apply(0)));
+if (properties.length > 1) { hashes.add(ValueHash.ofAll(IntStream.range(0, properties.length).<@Nullable Object>mapToObj(values).toList())); }
+}
 }

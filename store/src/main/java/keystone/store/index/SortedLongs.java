@@ -37,24 +37,22 @@ public final class SortedLongs {
 
   /** The set of the first so many values, which may be in any order and repeat. */
   public static SortedLongs of(long[] values, int count, long max) {
-    Builder set = new Builder(count, max);
-    int[] ends = new int[set.starts.length];
+    int lowBits = lowBitsFor(count, max); int[] ends = new int[(int) (max >>> lowBits) + 2];
     for (int i = 0; i < count; i++) {
-      ends[(int) (values[i] >>> set.lowBits) + 1]++;
+      ends[(int) (values[i] >>> lowBits) + 1]++;
     }
     accumulate(ends);
     long[] sorted = new long[count];
     for (int i = 0; i < count; i++) {
-      sorted[ends[(int) (values[i] >>> set.lowBits)]++] = values[i];
+      sorted[ends[(int) (values[i] >>> lowBits)]++] = values[i];
     }
-    int next = 0;
-    for (int end : ends) {
-      Arrays.sort(sorted, next, end);
-      while (next < end) {
-        set.add(sorted[next++]);
-      }
-    }
-    return set.build();
+    int next = 0; int distinct = 0;
+for (int end : ends) { Arrays.sort(sorted, next, end);
+for (; next < end; next++) { distinct += next == 0 || sorted[next] != sorted[next - 1] ? 1 : 0; } }
+
+Builder set = new Builder(distinct, max);
+for (long value : sorted) { set.add(value); }
+return set.build();
   }
 
   /** The union of two sets. The pause is run about once a millisecond. */
@@ -150,7 +148,9 @@ public final class SortedLongs {
     return (words[word] >>> bit | words[word + 1] << 1 << ~bit) & Bits.mask(lowBits);
   }
 
-  /** The last is spare, so that any number can be read from two words. */
+  private static int lowBitsFor(int count, long max) { return Bits.width(max / (count / BUCKET_SIZE + 1)); }
+
+/** The last is spare, so that any number can be read from two words. */
   private static int wordsFor(int count, int lowBits) {
     return (int) ((long) count * lowBits >>> 6) + 2;
   }
@@ -190,7 +190,7 @@ public final class SortedLongs {
     private long last = -1;
 
     Builder(int most, long max) {
-      lowBits = Bits.width(max / (most / BUCKET_SIZE + 1));
+      lowBits = lowBitsFor(most, max);
       starts = new int[(int) (max >>> lowBits) + 2];
       words = new long[wordsFor(most, lowBits)];
     }
