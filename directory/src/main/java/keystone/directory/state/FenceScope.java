@@ -38,7 +38,8 @@ final class FenceScope {
         });
     types.addAll(TimeProperties.stricterTypes(old, next.timeProperties()));
     List<Long> digests = closed();
-    differing(old.indexes(), next.indexes()).forEach(index -> labels.add(index.labelOrType()));
+    differing(old.indexes(), next.indexes())
+        .forEach(index -> (index.onEdges() ? types : labels).add(index.labelOrType()));
     LabelMarks.all(next.labels(), next.properties()).stream()
         .filter(mark -> mark.property() >= old.properties().names().size())
         .forEach(mark -> labels.add(mark.carrier()));

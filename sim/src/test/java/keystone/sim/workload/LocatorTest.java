@@ -16,6 +16,8 @@ import keystone.wire.storage.Prepare;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A lookup by value asks a locator and the nodes that have it, and no others (N1 to N6). */
 final class LocatorTest {
@@ -80,6 +82,22 @@ final class LocatorTest {
   }
 
   @Test
+  void aLookupThatHasStartedEarlyWaitsForTheValuesOfItsVersion() {
+    index("(u:User) ON (u.mail)");
+    cluster.run(1, "RETURN 1");
+    cluster.losesTicks = true;
+    cluster.run(0, "MATCH (u:User {id: 1}) SET u.mail = 'new'");
+    cluster.messages.clear();
+    CompletableFuture<String> seen =
+        cluster.start(
+            1, transaction -> CalmCluster.autoCommit(transaction, byMail("new"), Map.of()));
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    assertThat(cluster.messages).hasAtLeastOneElementOfType(Locate.class);
+    cluster.losesTicks = false;
+    assertThat(cluster.await(seen)).isEqualTo("[1]");
+  }
+
+  @Test
   void aBlindWriteReadsNothingAndHasOneParticipant() {
     index("(u:User) ON (u.mail)");
     cluster.run(0, "RETURN 1");
@@ -102,23 +120,25 @@ final class LocatorTest {
     assertThat(cluster.await(seen)).isEqualTo("[600]");
   }
 
-  @Test
-  void aWriteThatWasPlannedBeforeTheIndexIsListedToo() {
+  @ParameterizedTest
+  @CsvSource({"(x:User), (x:User {id: 1})", "()-[x:PAID]->(), (:User {id: 1})-[x:PAID]->()"})
+  void aWriteThatWasPlannedBeforeTheIndexIsListedToo(String pattern, String written) {
     CompletableFuture<?> release = new CompletableFuture<>();
     CompletableFuture<?> write =
         cluster.start(
             0,
             transaction -> {
               step(transaction, "RETURN 1", Map.of());
-              step(transaction, "MATCH (u:User {id: 1}) SET u.mail = 'late'", Map.of());
+              step(transaction, "MATCH " + written + " SET x.mail = 'late'", Map.of());
               Fiber.await(release);
               transaction.commit();
               return true;
             });
-    index("(u:User) ON (u.mail)");
+    index(pattern + " ON (x.mail)");
     release.complete(null);
     cluster.await(write);
-    assertThat(requestsOf(byMail("late"), "[1]")).isLessThanOrEqualTo(4);
+    assertThat(requestsOf("MATCH " + pattern + " WHERE x.mail = 'late' RETURN count(*)", "[1]"))
+        .isLessThanOrEqualTo(4);
   }
 
   @Test
@@ -137,14 +157,14 @@ final class LocatorTest {
   void aCheckpointHasValuesThatLocatorsNeverSaw() {
     index("(u:User) ON (u.mail)");
     cluster.run(0, "CALL keystone.checkpoint('before')");
-    for (int round = 0; round < 10; round++) {
-      cluster.run(0, "MATCH (u:User) SET u.mail = 'r%d-' + u.id".formatted(round));
-    }
+    cluster.run(0, "MATCH (u:User) WHERE u.id > 0 DETACH DELETE u");
+    cluster.run(0, "CALL keystone.checkpoint('to flush')");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
     cluster.cluster.storage().forEach(Machine::losePower);
     cluster.cluster.storage().forEach(Machine::start);
-    cluster.simulation.runFor(Duration.ofSeconds(15));
+    cluster.simulation.runFor(Duration.ofSeconds(8));
 
-    assertThat(requestsOf(byMail("r9-7"), "[7]")).isEqualTo(2);
+    assertThat(requestsOf(byMail("m0"), "[0]")).isEqualTo(2);
     TransactionOptions before =
         new TransactionOptions(false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("asOf", "before"));
     CompletableFuture<String> seen =

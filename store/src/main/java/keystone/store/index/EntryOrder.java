@@ -1,12 +1,14 @@
 package keystone.store.index;
 
-import java.util.stream.IntStream;
-import keystone.store.column.RowOrder;
-import keystone.model.value.ByteLists;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import keystone.model.value.ByteLists;
+import keystone.store.column.RowOrder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sorts a run's entries by their values, keeping equal ones in order. Comparing two strings costs
  * several cache misses, so those are first sorted by a few characters at a time, as numbers.
@@ -38,10 +40,10 @@ final class EntryOrder {
   }
 
   private void sort(int from, int to, int keysLeft) {
-int[] rows = Arrays.copyOfRange(order, from, to);
+    int[] rows = Arrays.copyOfRange(order, from, to);
     if (rows.length <= FEW_ROWS || keysLeft == 0) {
       IntArrays.mergeSort(rows, this::compare);
-System.arraycopy(rows, 0, order, from, rows.length);
+      System.arraycopy(rows, 0, order, from, rows.length);
       return;
     }
 

@@ -1,15 +1,11 @@
 package keystone.store.index;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import keystone.model.catalog.Index;
 import keystone.model.io.ByteWriter;
-import keystone.model.value.ByteLists;
 import keystone.model.value.ValueCodec;
 import keystone.model.value.ValueHash;
 import keystone.store.column.Chunk;
@@ -280,7 +276,8 @@ public final class IndexWriter implements EntryWriter {
       }
       order = EntryOrder.of(values);
       for (int i = 0; i < count; i++) {
-        int row = i; addHashes(column -> values[column][row], hashes);
+        int row = i;
+        addHashes(column -> values[column][row], hashes);
       }
     }
     writeRun(entries, order, hashes);
@@ -329,7 +326,11 @@ public final class IndexWriter implements EntryWriter {
 
   /** A run's filter holds each first value and, for a composite index, each whole entry. */
   private void addHashes(IntFunction<@Nullable Object> values, LongArrayList hashes) {
-hashes.add(ValueHash.of(values.apply(0)));
-if (properties.length > 1) { hashes.add(ValueHash.ofAll(IntStream.range(0, properties.length).<@Nullable Object>mapToObj(values).toList())); }
-}
+    hashes.add(ValueHash.of(values.apply(0)));
+    if (properties.length > 1) {
+      hashes.add(
+          ValueHash.ofAll(
+              IntStream.range(0, properties.length).<@Nullable Object>mapToObj(values).toList()));
+    }
+  }
 }

@@ -37,7 +37,8 @@ public final class SortedLongs {
 
   /** The set of the first so many values, which may be in any order and repeat. */
   public static SortedLongs of(long[] values, int count, long max) {
-    int lowBits = lowBitsFor(count, max); int[] ends = new int[(int) (max >>> lowBits) + 2];
+    int lowBits = lowBitsFor(count, max);
+    int[] ends = new int[(int) (max >>> lowBits) + 2];
     for (int i = 0; i < count; i++) {
       ends[(int) (values[i] >>> lowBits) + 1]++;
     }
@@ -46,13 +47,20 @@ public final class SortedLongs {
     for (int i = 0; i < count; i++) {
       sorted[ends[(int) (values[i] >>> lowBits)]++] = values[i];
     }
-    int next = 0; int distinct = 0;
-for (int end : ends) { Arrays.sort(sorted, next, end);
-for (; next < end; next++) { distinct += next == 0 || sorted[next] != sorted[next - 1] ? 1 : 0; } }
+    int next = 0;
+    int distinct = 0;
+    for (int end : ends) {
+      Arrays.sort(sorted, next, end);
+      for (; next < end; next++) {
+        distinct += next == 0 || sorted[next] != sorted[next - 1] ? 1 : 0;
+      }
+    }
 
-Builder set = new Builder(distinct, max);
-for (long value : sorted) { set.add(value); }
-return set.build();
+    Builder set = new Builder(distinct, max);
+    for (long value : sorted) {
+      set.add(value);
+    }
+    return set.build();
   }
 
   /** The union of two sets. The pause is run about once a millisecond. */
@@ -148,9 +156,11 @@ return set.build();
     return (words[word] >>> bit | words[word + 1] << 1 << ~bit) & Bits.mask(lowBits);
   }
 
-  private static int lowBitsFor(int count, long max) { return Bits.width(max / (count / BUCKET_SIZE + 1)); }
+  private static int lowBitsFor(int count, long max) {
+    return Bits.width(max / (count / BUCKET_SIZE + 1));
+  }
 
-/** The last is spare, so that any number can be read from two words. */
+  /** The last is spare, so that any number can be read from two words. */
   private static int wordsFor(int count, int lowBits) {
     return (int) ((long) count * lowBits >>> 6) + 2;
   }
