@@ -38,6 +38,13 @@ It also took 403 KB for each small partition, and 4 ms to build.
 
 **Merging could gain 600 ns a vertex, or 7 µs of a traversal's 294.** It would have to be paid for by rewriting, and even [a short stack](node-loops.md#is-it-the-stack-of-segments) cost more than it saved.
 
+Two small things in the timer's profile were kept. They ran together, beside the unchanged store, three times and on a yet busier machine. One touches only reads, and the other only writes.
+
+| ns | Before | After |
+|---|---|---|
+| A vertex, when expiry is not tested where the hop's own bound on time implies it | 2,717, 2,869, 2,981 | 2,641, 2,597, 2,787 |
+| A written half, when its shape is first compared with the last one's | 930, 912, 966 | 887, 883, 916 |
+
 Sending a read's description once was not built either. In a node's profile at 22,000 a second on quiet cores, decoding descriptions took about 2 µs of a traversal. A description holds the
 query's parameters, so in most workloads few would repeat.
 

@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimePoint;
+import keystone.model.read.Filter;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,33 @@ public final class ExpiryFilter {
   private final long integersBefore;
   private final TimePoint datetimesBefore;
 
-  private ExpiryFilter(Expiry expiry) {
+  /** Whether the read's own filters pass no integer that has expired, as those of a window do. */
+  private final boolean integersAreLive;
+
+  private ExpiryFilter(Expiry expiry, List<Filter> passed) {
     this.expiry = expiry;
     secondsToken = Shape.secondsOf(expiry.property());
     integersBefore = expiry.integersBefore();
     datetimesBefore = expiry.cutoff(TimeKind.DATETIME);
+    long low = Long.MIN_VALUE;
+    for (int i = 0; i < passed.size(); i++) {
+      Filter filter = passed.get(i);
+      if (filter.property() == expiry.property() && filter.operand() instanceof Long time) {
+        low =
+            Math.max(
+                low, new Condition(filter.property()).setLong(filter.comparison(), time).low());
+      }
+    }
+    integersAreLive = low >= integersBefore;
   }
 
   /** The filter for a type, or null if none of these is of that type. */
   public static @Nullable ExpiryFilter of(List<Expiry> expiries, int type) {
+    return of(expiries, type, List.of());
+  }
+
+  /** The same, for narrowing only rows that have passed some filters. */
+  public static @Nullable ExpiryFilter of(List<Expiry> expiries, int type, List<Filter> passed) {
     Expiry found = null;
     for (int i = 0; i < expiries.size(); i++) {
       Expiry expiry = expiries.get(i);
@@ -34,7 +53,7 @@ public final class ExpiryFilter {
         found = found == null ? expiry : found.orLater(expiry);
       }
     }
-    return found == null ? null : new ExpiryFilter(found);
+    return found == null ? null : new ExpiryFilter(found, passed);
   }
 
   /**
@@ -58,7 +77,8 @@ public final class ExpiryFilter {
     int column = timeColumn(shape);
     int left = count;
     if (column >= 0) {
-      if (shape.min(column) >= firstLive(shape, column)) {
+      if ((integersAreLive && shape.token(column) != secondsToken)
+          || shape.min(column) >= firstLive(shape, column)) {
         return count;
       }
       long cutoff = firstNotAllExpired(shape, column);

@@ -24,6 +24,7 @@ public final class EntryEncoder {
   private final RowBuffer row = new RowBuffer();
   private final ChunkEncoder encoder = new ChunkEncoder();
   private final Shape widened = new Shape();
+  private int lastNumber = Shapes.NONE;
 
   public EntryEncoder(Shapes shapes) {
     this.shapes = shapes;
@@ -98,7 +99,7 @@ public final class EntryEncoder {
     start(id, edge.vertex(), kind, ListTag.of(edge.type(), edge.direction()));
     row.addEdge(edge.far().label(), edge.far().key(), edge.far().text(), edge.edgeId());
     row.putAll(properties);
-    int number = shapes.number(widen(encoder.measure(0, row, FIRST_ROW, 0, 1)));
+    int number = numberOf(widen(encoder.measure(0, row, FIRST_ROW, 0, 1)));
     out.array()[Entry.SHAPE] = (byte) number;
     out.array()[Entry.SHAPE + 1] = (byte) (number >> 8);
     if (number == Shapes.NONE) {
@@ -106,6 +107,14 @@ public final class EntryEncoder {
     } else {
       encoder.write(widened, out);
     }
+  }
+
+  /** Most edges have the shape of the one before, and comparing is cheaper than hashing. */
+  private int numberOf(Shape shape) {
+    if (lastNumber == Shapes.NONE || !shapes.get(lastNumber).equals(shape)) {
+      lastNumber = shapes.number(shape);
+    }
+    return lastNumber;
   }
 
   /** Rounds each column up to 32, 48 or 64 bits, so that a few shapes serve all rows. */

@@ -122,7 +122,7 @@ final class EdgeFilter {
   void moveToList(int tag) {
     if (expiryType != ListTag.type(tag)) {
       expiryType = ListTag.type(tag);
-      expiry = ExpiryFilter.of(spec.expiries(), expiryType);
+      expiry = ExpiryFilter.of(spec.expiries(), expiryType, spec.filters());
     }
   }
 
