@@ -61,6 +61,13 @@ So the price of a benching, which I had guessed at a lapse of 500 ms, was too lo
 That version failed `NoisyRunTest`: a few short lapses then bought a stuttering node among 12 too much time. The weight of a lasting fault has risen with the
 price, so small clusters decide much as before.
 
+Other changes then shifted that test's timing, and its paused node gave a second of 120 ms. Lapses of 35 ms had bought a patience of 69. The rule
+weighed a wait of one lapse's length, and then waited a quarter and 25 ms longer. It now weighs the wait that it really takes, which is a quarter longer
+and at least 25 ms.
+
+A cluster with no lapses now waits those 25 ms too. In six seeds of that test, six healthy nodes had been benched for lapses of 0 to 29 ms. On four real nodes near
+their peak, such a benching for one pause of 30 to 60 ms cost seconds. A real fault in a quiet cluster pays 25 ms more for this.
+
 ## Where a node's packets go
 
 One node, over 5 s with the short period, sent 4,000 a second to 18 proxies, 2,700 to other nodes and 400 to the bucket. Nearly a fifth were bare acknowledgements.

@@ -27,8 +27,11 @@ final class FailingZoneTest {
   private static void complain(
       SimulatedCluster cluster, String witness, String about, Slowness slowness) {
     NodeAgent agent = cluster.node(witness).agent;
-    agent.complain(cluster.image().node(cluster.id(about)), slowness);
-    agent.beatSoon();
-    cluster.runMillis(30);
+    // The second shows that the lapse has outlasted the least patience.
+    for (int i = 0; i < 2; i++) {
+      agent.complain(cluster.image().node(cluster.id(about)), slowness);
+      agent.beatSoon();
+      cluster.runMillis(30);
+    }
   }
 }

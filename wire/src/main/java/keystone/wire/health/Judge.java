@@ -86,8 +86,8 @@ public final class Judge {
 
   /**
    * How long to wait for a lapse to end by itself: the wait that would have cost least over the
-   * group's recent lapses and one lasting fault. It is zero in a group that has had none, or only
-   * long ones.
+   * group's recent lapses and one lasting fault. It is the remedy's least in a group that has had
+   * none, or only long ones.
    *
    * @param lapsesNanos their lengths, shortest first
    */
@@ -95,21 +95,27 @@ public final class Judge {
     int faultWeight =
         Math.max(Thresholds.LEAST_FAULT_WEIGHT, remedy.faultWeight() / Math.max(1, peers));
     long bestNanos = 0;
-    long leastHarmNanos = lapsesNanos.length * remedy.costNanos();
+    long leastHarmNanos = Long.MAX_VALUE;
     long waitedOutNanos = 0;
-    for (int i = 0; i < lapsesNanos.length && lapsesNanos[i] < remedy.mostPatienceNanos(); i++) {
-      waitedOutNanos += lapsesNanos[i];
-      long waitNanos = lapsesNanos[i];
-      int longer = lapsesNanos.length - 1 - i;
+    int waitedOut = 0;
+    for (int i = -1; i < lapsesNanos.length; i++) {
+      // The next of its kind may be a little longer, and is reported only once in a margin.
+      long waitNanos =
+          i < 0
+              ? remedy.leastPatienceNanos()
+              : Math.clamp(lapsesNanos[i] * 5 / 4, WRITE_MARGIN_NANOS, remedy.mostPatienceNanos());
+      while (waitedOut < lapsesNanos.length && lapsesNanos[waitedOut] < waitNanos) {
+        waitedOutNanos += lapsesNanos[waitedOut++];
+      }
+      int longer = lapsesNanos.length - waitedOut;
       long harmNanos =
           waitedOutNanos + longer * (waitNanos + remedy.costNanos()) + faultWeight * waitNanos;
       if (harmNanos < leastHarmNanos) {
         leastHarmNanos = harmNanos;
-        // The next of its kind may be a little longer, and is reported only once in a margin.
-        bestNanos = waitNanos * 5 / 4 + WRITE_MARGIN_NANOS;
+        bestNanos = waitNanos;
       }
     }
-    return Math.min(bestNanos, remedy.mostPatienceNanos());
+    return bestNanos;
   }
 
   /** Whether a peer with this round trip should pass its work to others, as some already do. */

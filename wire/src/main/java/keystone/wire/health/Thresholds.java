@@ -20,14 +20,19 @@ public final class Thresholds {
    * work makes its peers late in their turn.
    */
   public static final Remedy BENCHING =
-      new Remedy(SECONDS.toNanos(2), 1200, MILLISECONDS.toNanos(1500), MINUTES.toNanos(2));
+      new Remedy(
+          SECONDS.toNanos(2),
+          1200,
+          WRITE_MARGIN_NANOS,
+          MILLISECONDS.toNanos(1500),
+          MINUTES.toNanos(2));
 
   /**
    * A new leader runs uncompiled, and has to learn the cluster's loads and lapses. But every query
    * waits for a late one, so margin, patience and election together must take under 100 ms.
    */
   public static final Remedy ELECTION =
-      new Remedy(MILLISECONDS.toNanos(500), 30, MILLISECONDS.toNanos(45), MINUTES.toNanos(5));
+      new Remedy(MILLISECONDS.toNanos(500), 30, 0, MILLISECONDS.toNanos(45), MINUTES.toNanos(5));
 
   /** A lasting fault weighs this much however many peers there are. */
   static final int LEAST_FAULT_WEIGHT = 10;
@@ -65,10 +70,16 @@ public final class Thresholds {
    * @param costNanos the lapse that does as much harm as taking it does
    * @param faultWeight how many times over it counts that a lasting fault has to wait for it. That
    *     is divided among the peers, since each of many holds up less of the work
+   * @param leastPatienceNanos a shorter lapse is waited out even if it is the first
    * @param mostPatienceNanos no lapse is waited out for longer
    * @param memoryNanos for how long a lapse shows what the next will be like
    */
-  public record Remedy(long costNanos, int faultWeight, long mostPatienceNanos, long memoryNanos) {}
+  public record Remedy(
+      long costNanos,
+      int faultWeight,
+      long leastPatienceNanos,
+      long mostPatienceNanos,
+      long memoryNanos) {}
 
   private Thresholds() {}
 }

@@ -64,13 +64,13 @@ final class JudgeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 20, 0",
-    "1, 60, 0",
-    "5, 20, 50",
-    "5, 200, 0",
-    "50, 200, 275",
-    "50, 800, 1025",
-    "500, 1900, 0"
+    "0, 20, 25",
+    "1, 60, 25",
+    "5, 40, 50",
+    "5, 200, 25",
+    "50, 200, 250",
+    "50, 800, 1000",
+    "500, 1900, 25"
   })
   void lapsesAreWaitedOutIfTheyAreCommonAndCostLessThanABenching(
       int count, long millis, long expectedMillis) {
@@ -81,7 +81,7 @@ final class JudgeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 150", "true, 0"})
+  @CsvSource({"false, 125", "true, 25"})
   void onlyLapsesThatEndByThemselvesEarnPatience(boolean cutShort, long expectedMillis) {
     Lapses lapses = new Lapses(Thresholds.BENCHING);
     for (int peer = 0; peer < 24; peer++) {
