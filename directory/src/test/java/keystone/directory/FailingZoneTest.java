@@ -16,10 +16,17 @@ final class FailingZoneTest {
     SimulatedCluster cluster =
         new SimulatedCluster(1, nodes, Collections.nCopies(nodes, "zone").toArray(String[]::new));
     cluster.runMillis(1_000);
-    for (int i = 0; i < slowDisks; i++) {
-      complain(cluster, "n" + i, "n" + i, Slowness.DISK);
+    // A second complaint shows that a lapse has outlasted the least patience.
+    for (int round = 0; round < 2; round++) {
+      for (int i = 0; i < slowDisks; i++) {
+        complain(cluster, "n" + i, "n" + i, Slowness.DISK);
+      }
+      cluster.runMillis(30);
     }
-    complain(cluster, "n10", "n11", Slowness.LATE);
+    for (int round = 0; round < 2; round++) {
+      complain(cluster, "n10", "n11", Slowness.LATE);
+      cluster.runMillis(30);
+    }
 
     assertThat(cluster.image().node(cluster.id("n11")).isBenched()).isEqualTo(failing);
   }
@@ -27,11 +34,7 @@ final class FailingZoneTest {
   private static void complain(
       SimulatedCluster cluster, String witness, String about, Slowness slowness) {
     NodeAgent agent = cluster.node(witness).agent;
-    // The second shows that the lapse has outlasted the least patience.
-    for (int i = 0; i < 2; i++) {
-      agent.complain(cluster.image().node(cluster.id(about)), slowness);
-      agent.beatSoon();
-      cluster.runMillis(30);
-    }
+    agent.complain(cluster.image().node(cluster.id(about)), slowness);
+    agent.beatSoon();
   }
 }
