@@ -61,6 +61,12 @@ const CASES = {
   "apoc: maps": "MATCH (a:Account) RETURN max(apoc.convert.toJson(apoc.map.setKey({}, a.name, apoc.coll.toSet([a.id, 1]))))",
   "apoc: meta.data": "CALL apoc.meta.data()",
   "apoc: meta.stats": "CALL apoc.meta.stats()",
+  "gds: project": `CALL gds.graph.drop('paid', false) YIELD graphName WITH count(*) AS dropped
+    CALL gds.graph.project('paid', 'Account', 'PAID') YIELD nodeCount RETURN nodeCount`,
+  "gds: wcc": "CALL gds.wcc.stream('paid') YIELD componentId RETURN count(DISTINCT componentId)",
+  "gds: pageRank": "CALL gds.pageRank.stream('paid') YIELD score RETURN max(score)",
+  "gds: nodeSimilarity": "CALL gds.nodeSimilarity.stream('paid') YIELD similarity RETURN count(*)",
+  "gds: write degrees": "CALL gds.degree.write('paid', {writeProperty: 'degree'})",
   "resolve: word": search("'lavenwick'"),
   "resolve: fuzzy": search("'lavenwick~'"),
   "resolve: fuzzy name": search("'orla~1 AND orvenwick~'"),

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds one partition of a benchmark's graph to a tally. It applies tombstones by itself, sharing no
- * logic with reads or merges, and compares each vertex index's file with its segment's rows.
+ * logic with reads or merges, and compares each file of a range index on vertices with its
+ * segment's rows.
  */
 public final class PartitionAudit {
   private final StoredRows objects;
@@ -67,7 +68,10 @@ public final class PartitionAudit {
   public void run(Manifest manifest) {
     tally.storedBytes += manifest.sizeBytes();
     for (SegmentRef segment : manifest.segments().reversed()) {
-      indexFiles = segment.indexFiles().stream().filter(file -> !file.onEdges()).toList();
+      indexFiles =
+          segment.indexFiles().stream()
+              .filter(file -> !file.onEdges() && !file.type().hasTerms())
+              .toList();
       expectedDigests = new long[indexFiles.size()];
       objects.forEachPart(partition, segment, this::visit);
       int expected = hiddenHalves.size() + tombstones.size();

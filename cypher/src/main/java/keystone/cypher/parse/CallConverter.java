@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import keystone.cypher.aggregate.AggregateFunction;
+import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.Aggregate;
@@ -20,7 +21,10 @@ import keystone.cypher.ast.Expression.Unary;
 import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.ast.Expression.When;
 import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Procedure;
+import keystone.cypher.ast.Projection;
+import keystone.cypher.ast.Query;
 import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
@@ -67,6 +71,17 @@ final class CallConverter {
     if (aggregate != null) {
       checkCount(context, aggregate.signature(), arguments.size());
       return new Aggregate(aggregate, distinct, arguments);
+    }
+    if (name.equalsIgnoreCase("gds.util.asNode") && arguments.size() == 1) {
+      return arguments.getFirst() instanceof Expression.Variable(String id)
+          ? vertexWithId(id)
+          : conversion.naming(
+              arguments.getFirst(),
+              own -> OperatorConverter.let(own, arguments.getFirst(), vertexWithId(own)));
+    }
+    if (name.equalsIgnoreCase("gds.util.asNodes") && arguments.size() == 1) {
+      String id = conversion.hiddenName("gds.util.asNodes");
+      return new Expression.ListComprehension(id, arguments.getFirst(), null, vertexWithId(id));
     }
     if (name.equalsIgnoreCase("exists")) {
       if (arguments.size() == 1 && conversion.barePatterns.contains(arguments.getFirst())) {
@@ -125,6 +140,28 @@ final class CallConverter {
           Expressions.children(e).stream().allMatch(CallConverter::isPlain);
       default -> false;
     };
+  }
+
+  /** {@code head(COLLECT { MATCH (n) WHERE id(n) = variable RETURN n })}. */
+  private Expression vertexWithId(String variable) {
+    String node = conversion.hiddenName("gds.util.asNode");
+    PathPattern any =
+        new PathPattern(
+            null,
+            PathPattern.Selector.ALL,
+            List.of(new PathPattern.Node(node, null, null)),
+            List.of());
+    Expression id =
+        new Expression.FunctionCall(ScalarFunction.ID, List.of(new Expression.Variable(node)));
+    Clause match =
+        new Clause.Match(
+            false,
+            List.of(any),
+            new Expression.Binary(BinaryOperator.EQUAL, id, new Expression.Variable(variable)));
+    Query found = new Query.Single(List.of(match, new Clause.Return(Projection.of(List.of(node)))));
+    return new Expression.FunctionCall(
+        ScalarFunction.HEAD,
+        List.of(new Expression.Subquery(Expression.SubqueryKind.COLLECT, found)));
   }
 
   private void checkCount(ParseTree call, Signature signature, int count) {

@@ -303,6 +303,16 @@ public final class Attempt implements Graph {
     return new WriteRights(rights, this::catalog);
   }
 
+  /** Takes memory for the team, until the result is run. */
+  public Runnable holdBeyondEnd(long bytes) {
+    MemoryBudget.Account account =
+        services
+            .memory()
+            .open(lifeline.meter() instanceof TransactionMeter meter ? meter.account() : null);
+    account.charge(bytes);
+    return () -> account.shrinkTo(0);
+  }
+
   @Override
   public boolean mayRunMoreStatements() {
     return mode instanceof AttemptMode.ReadWrite;

@@ -13,6 +13,7 @@ import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Planning;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.waiting.Workers;
+import keystone.query.gds.ProjectedGraphs;
 
 /** What all the loops of a process have in common. */
 record ProcessServices(
@@ -25,6 +26,7 @@ record ProcessServices(
     MemoryBudget memory,
     TeamLedger teams,
     Activity activity,
+    ProjectedGraphs graphs,
     Departure departure,
     Workers hashers,
     Doorkeeper doorkeeper,

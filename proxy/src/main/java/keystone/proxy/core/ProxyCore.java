@@ -18,6 +18,7 @@ import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Planning;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.waiting.Workers;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -82,6 +83,7 @@ public final class ProxyCore {
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub.latestImage())),
             new Activity(home, new OtherProxies(hub)),
+            new ProjectedGraphs(),
             new Departure(hub),
             hashers,
             new Doorkeeper(exposed),

@@ -88,6 +88,7 @@ public final class ProxyLoop implements Database {
             this::administer,
             refresher,
             process.activity(),
+            process.graphs(),
             process.hashers());
     signIns =
         new SignIns(management, watchdog, process.doorkeeper(), process.signIns(), new SignInLog());
@@ -167,7 +168,13 @@ public final class ProxyLoop implements Database {
   /** Gives this loop the process's background jobs. Any thread may call, once. */
   public void startBackgroundJobs() {
     new BackgroundJobs(
-            loop, this::administer, process.outliers(), sharing, refresher, process.memory())
+            loop,
+            this::administer,
+            process.outliers(),
+            sharing,
+            refresher,
+            process.graphs(),
+            process.memory())
         .start();
   }
 

@@ -3,6 +3,7 @@ package keystone.proxy.management;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +33,7 @@ import keystone.proxy.schema.CatalogCommit;
 import keystone.proxy.schema.ExpiryChanges;
 import keystone.proxy.schema.SchemaChanges;
 import keystone.proxy.system.Administration;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.query.graph.ChangeFeed;
 import keystone.query.graph.Checkpoints;
 import keystone.query.graph.ExpiryChange;
@@ -50,6 +52,18 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     implements Management, AccountEdit.Holder {
   static final long CATALOG_POLL_NANOS = MILLISECONDS.toNanos(100);
   private static final int MOST_LOCATOR_POLLS = 100;
+
+  @Override
+  public ProjectedGraphs.Own projectedGraphs() {
+    Object sight =
+        attempt.visibility().hidesAnything()
+            ? Arrays.asList(
+                attempt.catalog().access(),
+                attempt.catalog().user(attempt.userName()),
+                rights().roles())
+            : List.of();
+    return services.graphs().new Own(attempt.userName(), sight, attempt::holdBeyondEnd);
+  }
 
   @Override
   public boolean changeSchema(SchemaCommand command) {

@@ -6,6 +6,7 @@ import keystone.proxy.feed.ArchiveLinks;
 import keystone.proxy.locate.Refresher;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Workers;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.runtime.Loop;
 
 /** What one loop's administrative calls work through. */
@@ -16,6 +17,7 @@ public record ManagementServices(
     Supplier<Administration> administrations,
     Refresher locators,
     Activity activity,
+    ProjectedGraphs graphs,
     Workers hashers) {
   /** Starts work below Cypher, which the caller closes. */
   public Administration administer() {

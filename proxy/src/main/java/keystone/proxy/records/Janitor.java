@@ -14,7 +14,7 @@ import keystone.runtime.Loop;
  * ordinary transactions, so two that do the same thing only conflict.
  */
 public final class Janitor {
-  private static final long EXPIRY_PERIOD_NANOS = HOURS.toNanos(1);
+  public static final long EXPIRY_PERIOD_NANOS = HOURS.toNanos(1);
 
   /**
    * A job that has failed is tried again this soon, and has recovered after so long without

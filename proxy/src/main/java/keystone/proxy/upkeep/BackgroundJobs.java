@@ -10,6 +10,7 @@ import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.records.Janitor;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.proxy.system.Administration;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 
@@ -24,6 +25,7 @@ public record BackgroundJobs(
     OutlierFilters outliers,
     FilterSharing sharing,
     Refresher locators,
+    ProjectedGraphs graphs,
     MemoryBudget memory) {
   /** Any thread may call, once. */
   public void start() {
@@ -33,6 +35,10 @@ public record BackgroundJobs(
     loop.execute(() -> {
       spawn(own -> new Janitor(loop, own).resumeDeletes());
       spawn(own -> new Janitor(loop, own).expireKeys());
+      spawn(own ->
+          new Janitor(loop, own)
+              .repeat(
+                  "The expiry of projected graphs", Janitor.EXPIRY_PERIOD_NANOS, graphs::sweep));
     });
   }
 

@@ -19,13 +19,15 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The list of the vertices that could have an {@code id()}, or one of a list of them. An id that
  * spells out its vertex needs no read. Hashed ids take one scan for the batch, which runs to its
- * end, so that it meets a second vertex with the same id even if the statement wants only one.
+ * end, so that it meets a second vertex with the same id even if the statement wants only one. Only
+ * those that a projected graph knows are spared that.
  *
  * @param label that which the vertices must have, or {@link ReadSpec#ANY_LABEL}
  */
@@ -49,6 +51,10 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
       execution.checkpoint();
     }
     if (!hashed.isEmpty()) {
+      ProjectedGraphs.Own projected = execution.graph().management().projectedGraphs();
+      hashed.replaceAll((id, _) -> projected.vertexWithId(id));
+    }
+    if (hashed.containsValue(null)) {
       scanFor(hashed, execution);
     }
     int labelCount = execution.catalog().labels().names().size();

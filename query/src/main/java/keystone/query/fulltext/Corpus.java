@@ -9,8 +9,6 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
-import keystone.model.catalog.LabelMarks;
-import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
@@ -22,6 +20,7 @@ import keystone.model.search.TermQuery;
 import keystone.model.search.Words;
 import keystone.model.value.EdgeValue;
 import keystone.query.execution.Execution;
+import keystone.query.graph.LabelScan;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -58,26 +57,9 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
     for (int subject : index.declaredOn(catalog.indexes(), catalog.properties())) {
       if (index.onEdges()) {
         all.add(new Corpus(execution, index, subject, List.of()));
-        continue;
-      }
-      String label = catalog.labels().name(subject);
-      int lost = catalog.properties().token(LabelMarks.name(label, label));
-      all.add(
-          new Corpus(
-              execution,
-              index,
-              subject,
-              lost == Catalog.UNKNOWN
-                  ? List.of()
-                  : List.of(new Filter(lost, Comparison.IS_NULL, null))));
-      for (LabelMarks.Mark mark :
-          LabelMarks.giving(label, catalog.labels(), catalog.properties())) {
-        all.add(
-            new Corpus(
-                execution,
-                index,
-                mark.carrier(),
-                List.of(new Filter(mark.property(), Comparison.EQUAL, true))));
+      } else {
+        LabelScan.allOf(catalog.labels().name(subject), catalog)
+            .forEach(scan -> all.add(new Corpus(execution, index, scan.carrier(), scan.filters())));
       }
     }
     return all;

@@ -7,12 +7,16 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
+import keystone.query.gds.ProjectedGraphs;
 
 /**
  * What a statement may do to the database, and not to the graph. Every change waits for the commit,
  * and only a termination acts at once.
  */
 public interface Management {
+  /** The graphs that the user has projected in this proxy. */
+  ProjectedGraphs.Own projectedGraphs();
+
   /** Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
   boolean changeSchema(SchemaCommand command);
 

@@ -20,6 +20,7 @@ public final class Procedures {
             ExpiryProcedures.ALL,
             FullTextProcedures.ALL,
             FeedProcedures.ALL,
+            GdsProcedures.ALL,
             IndexProcedures.ALL,
             List.of(VertexMerge.DEFINITION),
             MetaProcedures.ALL,

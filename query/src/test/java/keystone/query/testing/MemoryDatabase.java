@@ -11,11 +11,13 @@ import java.util.function.IntConsumer;
 import keystone.model.KeystoneException;
 import keystone.query.PreparedStatement;
 import keystone.query.QueryEngine;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements through the real planner and executor, each in a transaction of its own. */
 public final class MemoryDatabase {
+  final ProjectedGraphs projectedGraphs = new ProjectedGraphs();
 
   /** What a statement returned, and the transaction in which it ran. */
   public record Outcome(

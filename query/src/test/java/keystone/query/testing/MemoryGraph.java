@@ -20,6 +20,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.query.gds.ProjectedGraphs;
 import keystone.query.graph.Batches;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
@@ -161,6 +162,11 @@ public final class MemoryGraph implements Graph, Management {
   @Override
   public List<TimeProperty> timeProperties() {
     return catalog().timeProperties();
+  }
+
+  @Override
+  public ProjectedGraphs.Own projectedGraphs() {
+    return database.projectedGraphs.new Own("", "", _ -> () -> {});
   }
 
   @Override

@@ -1,0 +1,30 @@
+package keystone.query.gds;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.Map;
+import keystone.model.column.VertexColumn;
+
+/**
+ * Some vertices and the edges between them, as one user saw them at one version. The vertices are
+ * numbered from 0. Once it is made, nothing changes it.
+ *
+ * @param numberById each vertex's number, by its {@code id()}, or else -1
+ */
+public record ProjectedGraph(
+    VertexColumn vertices,
+    Long2IntMap numberById,
+    Map<String, BitSet> labels,
+    Map<String, Edges> types,
+    long sizeBytes,
+    Instant made) {
+  /** Edges as they are to be followed, so an undirected one is here twice. */
+  record Edges(IntArrayList from, IntArrayList to, Map<String, DoubleArrayList> properties) {}
+
+  public long edgeCount() {
+    return types.values().stream().mapToLong(edges -> edges.from.size()).sum();
+  }
+}

@@ -1,0 +1,123 @@
+package keystone.query.gds;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import keystone.cypher.function.Operators;
+import keystone.model.VertexId;
+import keystone.query.execution.Execution;
+
+/** The labels, types and weights of a projected graph that one run of an algorithm uses. */
+public final class Subgraph {
+  private static final int STEPS_BETWEEN_CHECKPOINTS = 1 << 16;
+
+  private final Execution execution;
+  private final ProjectedGraph graph;
+  private final BitSet members = new BitSet();
+  private final List<ProjectedGraph.Edges> types;
+  private final String weight;
+  private int steps;
+
+  /** Takes an edge, whose weight is 1 unless one was asked for. */
+  interface EdgeVisitor {
+    void visit(int from, int to, double weight);
+  }
+
+  public Subgraph(Execution execution, ProjectedGraph graph, Settings settings) {
+    this.execution = execution;
+    this.graph = graph;
+    chosen(graph.labels(), "nodeLabels", settings).forEach(members::or);
+    types = chosen(graph.types(), "relationshipTypes", settings);
+    weight = settings.text("relationshipWeightProperty", "");
+    if (isWeighted() && !types.stream().allMatch(edges -> edges.properties().containsKey(weight))) {
+      throw Settings.failure(
+          "The property `" + weight + "` was not projected for all of these relationships");
+    }
+  }
+
+  private static <T> List<T> chosen(Map<String, T> projected, String setting, Settings settings) {
+    List<?> names = Operators.asList(settings.value(setting, List.of("*")));
+    if (!names.contains("*")
+        && !Set.copyOf(projected.keySet())
+            .containsAll(names.stream().map(String::valueOf).toList())) {
+      throw Settings.failure(
+          "The setting `%s` must name some of %s".formatted(setting, projected.keySet()));
+    }
+    return projected.entrySet().stream()
+        .filter(each -> names.contains("*") || names.contains(each.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  public VertexId vertex(int number) {
+    return graph.vertices().get(number);
+  }
+
+  /** The number of the member with that id. */
+  int numberOf(long id) {
+    int number = graph.numberById().get(id);
+    if (number < 0 || !members.get(number)) {
+      throw Settings.failure("The graph has no node with the id " + id);
+    }
+    return number;
+  }
+
+  public long idOf(VertexId vertex) {
+    return execution.uncheckedIdOf(vertex);
+  }
+
+  /** The numbers of its vertices. */
+  IntStream members() {
+    return members.stream();
+  }
+
+  /** More than any vertex's number. */
+  int size() {
+    return graph.vertices().size();
+  }
+
+  boolean isWeighted() {
+    return !weight.isEmpty();
+  }
+
+  void forEachEdge(EdgeVisitor visitor) {
+    boolean hasAll = members.cardinality() == size();
+    execution.checkpoint();
+    for (ProjectedGraph.Edges edges : types) {
+      DoubleArrayList weights = edges.properties().get(weight);
+      for (int edge = 0; edge < edges.from().size(); edge++) {
+        int from = edges.from().getInt(edge);
+        int to = edges.to().getInt(edge);
+        if (hasAll || (members.get(from) && members.get(to))) {
+          visitor.visit(from, to, weights == null ? 1 : weights.getDouble(edge));
+        }
+        step();
+      }
+    }
+  }
+
+  /** Call it in a long loop, so that the statement takes turns, and can be stopped. */
+  void step() {
+    if (++steps % STEPS_BETWEEN_CHECKPOINTS == 0) {
+      execution.checkpoint();
+    }
+  }
+
+  /** Counts memory until the call ends. */
+  void charge(long bytes) {
+    execution.charge(bytes);
+  }
+
+  int[] newInts(int count) {
+    charge((long) Integer.BYTES * count);
+    return new int[count];
+  }
+
+  double[] newDoubles(int count) {
+    charge((long) Double.BYTES * count);
+    return new double[count];
+  }
+}

@@ -1,0 +1,59 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Stream;
+import keystone.proxy.access.Identity;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A projected graph is one user's view of one version. */
+final class ProjectedGraphTest {
+  private static final String PROJECT =
+      "CALL gds.graph.project('g', '*', '*') YIELD nodeCount, relationshipCount";
+  private static final String COMPONENTS =
+      "CALL gds.wcc.stream('g') YIELD componentId RETURN count(DISTINCT componentId)";
+
+  private final CalmCluster cluster = new CalmCluster(4);
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE (:V)-[:R]->(:Secret)-[:R]->(:V)");
+  }
+
+  @Test
+  void laterWritesDoNotShowInIt() {
+    assertThat(cluster.run(0, PROJECT)).isEqualTo("[3, 2]");
+    cluster.run(1, "MATCH (s:Secret) DETACH DELETE s");
+    assertThat(cluster.run(0, COMPONENTS)).isEqualTo("[1]");
+    assertThat(
+            cluster.run(
+                0, "CALL gds.degree.write('g', {writeProperty: 'd'}) YIELD nodePropertiesWritten"))
+        .isEqualTo("[2]");
+    assertThat(cluster.run(1, "MATCH (v:V) RETURN sum(v.d)")).isEqualTo("[1.0]");
+  }
+
+  @Test
+  void itHoldsWhatItsUserMaySeeOnlyForAsLongAsThatLasts() {
+    cluster.run(0, "CALL keystone.setUser('root', {password: 'long enough', role: 'admin'})");
+    Identity root = cluster.identityOf("root");
+    Stream.of(
+            "CREATE USER ann SET PASSWORD 'long enough' CHANGE NOT REQUIRED",
+            "CREATE ROLE partial AS COPY OF reader",
+            "GRANT ROLE partial TO ann")
+        .forEach(command -> cluster.run(0, root, command));
+    Identity ann = cluster.identityOf("ann");
+    cluster.run(0, ann, PROJECT);
+    assertThatThrownBy(() -> cluster.run(0, root, COMPONENTS))
+        .hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> cluster.run(0, ann, "CALL gds.wcc.write('g', {writeProperty: 'c'})"))
+        .hasMessageContaining("may not");
+
+    cluster.run(0, root, "DENY TRAVERSE ON GRAPH * NODES Secret TO partial");
+    assertThatThrownBy(() -> cluster.run(0, ann, COMPONENTS))
+        .hasMessageContaining("Rights have changed");
+    cluster.run(0, ann, "CALL gds.graph.drop('g')");
+    assertThat(cluster.run(0, ann, PROJECT)).isEqualTo("[2, 0]");
+  }
+}
