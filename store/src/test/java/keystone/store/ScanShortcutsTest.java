@@ -17,9 +17,12 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.store.read.PartitionReader;
+import keystone.store.read.ReadTask;
 import keystone.store.segment.VertexKey;
 import keystone.store.testing.ColdGraph;
 import keystone.store.testing.TestStore;
+import keystone.wire.storage.ReadReply;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +91,20 @@ class ScanShortcutsTest {
     assertThat(rows(new ReadSpec.Scan(1, List.of(), Limit.NONE, Projection.EVERYTHING)))
         .isEqualTo(10);
     assertThat(rows(new ReadSpec.Scan(2, prefix, Limit.NONE, Projection.EVERYTHING))).isEqualTo(11);
+  }
+
+  @Test
+  void aStableScanStartsWithASmallReply() {
+    ReadTask task =
+        test.newTask(
+            new ReadSpec.Scan(0, List.of(), Limit.NONE.withStable(true), Projection.VERTICES),
+            ReadInput.NONE);
+    PartitionReader reader = test.store.newReader();
+    ReadReply reply;
+    while ((reply = reader.read(task)) == null) {
+      test.await(task.loaded().thenApply(_ -> true));
+    }
+    assertThat(reply.rows().size()).isBetween(1, 2_000);
   }
 
   private long rows(ReadSpec scan) {

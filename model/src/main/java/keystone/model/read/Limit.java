@@ -22,6 +22,12 @@ public record Limit(long rows, int orderBy, boolean descending, boolean stable) 
   public static final int ANY_ORDER = -2;
   public static final Limit NONE = new Limit(Long.MAX_VALUE, ANY_ORDER, false);
 
+  /**
+   * A page may be full after a few rows, though no limit says so. So a stable scan's replies start
+   * at this size, and grow.
+   */
+  public static final int FIRST_STABLE_ROWS = 16;
+
   private static final int BOUNDED = 1;
   private static final int STABLE = 2;
 

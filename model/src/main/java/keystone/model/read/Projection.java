@@ -14,6 +14,7 @@ import keystone.model.io.ByteWriter;
 public record Projection(
     boolean vertices, boolean edgeIds, int[] properties, boolean wholeRows, boolean countOnly) {
   public static final Projection COUNT = new Projection(false, false, new int[0], false, true);
+  public static final Projection VERTICES = new Projection(true, false, new int[0], false, false);
   public static final Projection EVERYTHING = new Projection(true, true, new int[0], true, false);
 
   public static Projection read(ByteReader in) {

@@ -3,6 +3,7 @@ package keystone.model.read;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.column.VertexColumn;
@@ -178,9 +179,11 @@ public sealed interface ReadSpec {
    * groups are named as a {@link Scan}'s. The projection's vertices are the edges' ends.
    *
    * @param starts also gives each edge's start, in {@link Rows#starts()}
+   * @param halves any but the usual only for counts
    */
   record EdgeScan(
       int type,
+      Halves halves,
       boolean starts,
       List<Filter> filters,
       Limit limit,
@@ -193,29 +196,62 @@ public sealed interface ReadSpec {
       this(type, starts, filters, limit, projection, List.of());
     }
 
+    public EdgeScan(
+        int type,
+        boolean starts,
+        List<Filter> filters,
+        Limit limit,
+        Projection projection,
+        List<Expiry> expiries) {
+      this(type, Halves.USUAL, starts, filters, limit, projection, expiries);
+    }
+
+    /** Counts some halves. The type may be {@link #ANY_LABEL}. */
+    public static EdgeScan counting(int type, Halves halves) {
+      return new EdgeScan(type, halves, false, List.of(), Limit.NONE, Projection.COUNT, List.of());
+    }
+
+    /** As {@link Expand#types}. */
+    public int[] types() {
+      return type == ANY_LABEL ? new int[0] : new int[] {type};
+    }
+
     public EdgeScan withStarts() {
-      return new EdgeScan(type, true, filters, limit, projection, expiries);
+      return new EdgeScan(type, halves, true, filters, limit, projection, expiries);
     }
 
     @Override
     public EdgeScan withoutExpired(Catalog catalog) {
       return new EdgeScan(
-          type, starts, filters, limit, projection, join(expiries, catalog.expiries(type)));
+          type,
+          halves,
+          starts,
+          filters,
+          limit,
+          projection,
+          join(expiries, catalog.expiries(types())));
     }
 
     @Override
     public EdgeScan with(List<Filter> tests, Limit rows, Projection columns) {
-      return new EdgeScan(type, starts, tests, rows, columns, expiries);
+      return new EdgeScan(type, halves, starts, tests, rows, columns, expiries);
     }
 
     @Override
     public void write(ByteWriter out) {
       writeCommon(out, 3, this);
       out.writeSignedVarLong(type);
+      out.writeSignedVarLong(halves.label);
+      out.writeEnum(halves.direction);
       out.writeBoolean(starts);
       limit.write(out);
       out.writeList(expiries, Expiry::write);
     }
+  }
+
+  /** The halves of edges that the vertices of a label, or of any, store in one direction. */
+  record Halves(int label, Direction direction) {
+    public static final Halves USUAL = new Halves(ANY_LABEL, Direction.OUT);
   }
 
   /** Whether it tests, orders by or has a column for such a property. */
@@ -283,6 +319,7 @@ public sealed interface ReadSpec {
       case 3 ->
           new EdgeScan(
               (int) in.readSignedVarLong(),
+              new Halves((int) in.readSignedVarLong(), in.readEnum(Direction.values())),
               in.readBoolean(),
               filters,
               Limit.read(in),

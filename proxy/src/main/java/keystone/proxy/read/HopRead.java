@@ -86,6 +86,15 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
 
   @Override
   public @Nullable Rows next() {
+    Rows rows = nextOrEmpty();
+    while (rows != null && rows.size() == 0) {
+      rows = nextOrEmpty();
+    }
+    return rows;
+  }
+
+  @Override
+  public @Nullable Rows nextOrEmpty() {
     while (true) {
       view.lifeline.awaitCluster(this, "storage nodes to answer a read");
       if (failure != null) {
@@ -101,6 +110,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
         Rows rows = order.poll();
         if (rows != null) {
           return rows;
+        }
+        if (order.takeSparseReply()) {
+          return new Rows(hop.spec().projection(), 0);
         }
         continue;
       }

@@ -9,6 +9,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import keystone.model.read.Limit;
 import keystone.model.read.Rows;
 import keystone.query.batch.Batch;
 import keystone.wire.storage.ReadReply;
@@ -19,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All nodes are asked at once. Each is asked to go on for as long as few rows are held that come
  * before its next ones. So a selective scan keeps every node busy, and one that finds many rows is
- * read no further ahead than the executor can use.
+ * read no further ahead than the executor has shown that it can use.
  */
 final class PartitionOrder {
+
   private static final int READ_AHEAD_ROWS = 4 * Batch.ROWS;
   private static final int READ_AHEAD_BYTES = 8 << 20;
 
@@ -31,8 +33,10 @@ final class PartitionOrder {
   private final BitSet finished = new BitSet();
   private final Queue<Part> paused =
       new PriorityQueue<>(Comparator.comparingInt(PartitionOrder::firstPartition));
+  private long takenRows;
   private int firstUnfinished;
   private boolean mayResume;
+  private boolean hadSparseReply;
 
   /** Rows of one partition. */
   private record Piece(Rows rows, long chargedBytes) {}
@@ -68,6 +72,7 @@ final class PartitionOrder {
     firstUnfinished = finished.nextClearBit(firstUnfinished);
     if (rest != null) {
       paused.add(rest);
+      hadSparseReply |= rows.size() < Limit.FIRST_STABLE_ROWS;
     }
     mayResume = !paused.isEmpty();
   }
@@ -96,8 +101,16 @@ final class PartitionOrder {
       held.pollFirstEntry();
     }
     view.release(piece.chargedBytes());
+    takenRows += piece.rows().size();
     mayResume = !paused.isEmpty();
     return piece.rows();
+  }
+
+  /** Whether a node has had to end a reply with next to nothing, since the last call. */
+  boolean takeSparseReply() {
+    boolean had = hadSparseReply;
+    hadSparseReply = false;
+    return had;
   }
 
   void close() {
@@ -118,7 +131,7 @@ final class PartitionOrder {
       for (Piece piece : pieces) {
         rows += piece.rows().size();
         bytes += piece.chargedBytes();
-        if (rows >= readAheadRows || bytes >= READ_AHEAD_BYTES) {
+        if (rows >= Math.min(readAheadRows, 1 + takenRows) || bytes >= READ_AHEAD_BYTES) {
           return false;
         }
       }

@@ -35,6 +35,7 @@ public final class Execution implements Environment, AutoCloseable {
 
   private final @Nullable Profile profile;
   private final Memory memory;
+  private final Work work = new Work();
   private Map<Counter, Long> committed = Map.of();
   private Graph graph;
   private Constants constants;
@@ -185,6 +186,28 @@ public final class Execution implements Environment, AutoCloseable {
     } finally {
       constants = own;
       passTurn = ownPassTurn;
+    }
+  }
+
+  public Work work() {
+    return work;
+  }
+
+  /**
+   * Runs a task that only reads, and that the answer can do without. Returns false if it was given
+   * up, as {@link Work} decides. Meanwhile no task beside it has a turn.
+   */
+  public boolean tryWithin(long rows, Runnable task) {
+    Runnable ownPassTurn = passTurn;
+    Guess ownGuess = guess;
+    passTurn = null;
+    // Their memory outlives the task.
+    var _ = entities();
+    try {
+      return memory.releasingAfter(() -> work.within(rows, task));
+    } finally {
+      passTurn = ownPassTurn;
+      guess = ownGuess;
     }
   }
 

@@ -1,5 +1,8 @@
 package keystone.query.execution;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Graph;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ public final class Memory {
   private final Footprint computed = Footprint.ofPassingValues();
   private final Scope run = new Scope(null);
   private Scope current = run;
+  private @Nullable List<Reservation> passing;
   private long heldBytes;
   private long chargedBytes;
 
@@ -75,7 +79,24 @@ public final class Memory {
   }
 
   Reservation reserve() {
-    return new Reservation();
+    Reservation reservation = new Reservation();
+    if (passing != null) {
+      passing.add(reservation);
+    }
+    return reservation;
+  }
+
+  /** Runs a task whose steps may never finish, and gives back what they have reserved. */
+  boolean releasingAfter(BooleanSupplier task) {
+    List<Reservation> outer = passing;
+    List<Reservation> own = new ArrayList<>();
+    passing = own;
+    try {
+      return task.getAsBoolean();
+    } finally {
+      passing = outer;
+      own.forEach(Reservation::release);
+    }
   }
 
   public Scope enter() {

@@ -30,6 +30,7 @@ public final class Pipeline {
   // The steps that have something to do, from the last to the first.
   private Prepared @Nullable [] prepared;
   private final BitSet stableAfter = new BitSet();
+  private final BitSet stopsEarlyAfter = new BitSet();
   private int slotCount;
   private boolean used;
 
@@ -113,6 +114,11 @@ public final class Pipeline {
     return stableAfter.get(stepCount);
   }
 
+  /** Whether later steps may want only the first rows of so many first steps. */
+  public boolean stopsEarlyAfter(int stepCount) {
+    return stopsEarlyAfter.get(stepCount);
+  }
+
   /** Turns a demand on its output into the demand on its argument. */
   public void require(Demand demand) {
     used = true;
@@ -120,6 +126,7 @@ public final class Pipeline {
     for (int count = steps.size(); count > 0; count--) {
       Step step = steps.get(count - 1);
       stableAfter.set(count, demand.isStable());
+      stopsEarlyAfter.set(count, demand.stopsEarly());
       if (!allowed.test(Optimisation.MERGED_ROWS)) {
         demand.tolerate(Demand.Duplicates.KEPT);
       }
@@ -167,7 +174,7 @@ public final class Pipeline {
           profile == null
               ? each.open(execution, argument, sink)
               : profile.open(each.step(), next -> each.open(execution, argument, next), sink);
-      sink = new ScopedSink(execution.memory(), each.width(), opened);
+      sink = new ScopedSink(execution.memory(), execution.work(), each.width(), opened);
     }
     return sink;
   }

@@ -103,7 +103,15 @@ public final class Profile {
     return new Read() {
       @Override
       public @Nullable Rows next() {
-        Rows rows = read.next();
+        return counted(read.next());
+      }
+
+      @Override
+      public @Nullable Rows nextOrEmpty() {
+        return counted(read.nextOrEmpty());
+      }
+
+      private @Nullable Rows counted(@Nullable Rows rows) {
         counts.rowsRead += rows == null ? 0 : rows.size();
         return rows;
       }
@@ -123,9 +131,11 @@ public final class Profile {
       public boolean accept(Batch batch) {
         Counts caller = current;
         current = counts;
-        boolean more = sink.accept(batch);
-        current = caller;
-        return more;
+        try {
+          return sink.accept(batch);
+        } finally {
+          current = caller;
+        }
       }
 
       @Override

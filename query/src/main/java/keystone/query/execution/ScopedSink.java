@@ -8,9 +8,10 @@ import keystone.query.batch.Batch;
  *
  * @param width how many of the batch's columns the step and later ones read
  */
-record ScopedSink(Memory memory, int width, Sink step) implements Sink {
+record ScopedSink(Memory memory, Work work, int width, Sink step) implements Sink {
   @Override
   public boolean accept(Batch batch) {
+    work.step(batch.size());
     try (Memory.Scope scope = memory.enter()) {
       scope.grow((long) Long.BYTES * ((long) width * batch.size() + batch.slotCount()));
       return step.accept(batch);

@@ -29,6 +29,14 @@ public interface Read extends AutoCloseable {
    */
   @Nullable Rows next();
 
+  /**
+   * As {@link #next}, but a stable scan may give an empty chunk when a node has gone through much
+   * and found little.
+   */
+  default @Nullable Rows nextOrEmpty() {
+    return next();
+  }
+
   /** For PROFILE: how many requests have gone to storage nodes so far. */
   default int nodesAsked() {
     return 0;

@@ -133,8 +133,8 @@ final class VertexChanges {
       case Change.EdgeChange edge ->
           spec instanceof ReadSpec.Expand
               || (spec instanceof ReadSpec.EdgeScan scan
-                  && edge.type() == scan.type()
-                  && edge.direction() == Direction.OUT);
+                  && (edge.type() == scan.type() || scan.type() == ReadSpec.ANY_LABEL)
+                  && edge.direction() == scan.halves().direction());
       default -> false;
     };
   }

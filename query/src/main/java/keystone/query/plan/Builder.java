@@ -51,6 +51,7 @@ final class Builder {
   // The slot that numbers the rows as they were when a clause last gave them an order.
   private int rankSlot = UNORDERED;
   private boolean inExpression;
+  private boolean trial;
   private @Nullable SortStep pageSort;
   // Whether the rows come from a write, with no sort, aggregation or LIMIT since.
   private boolean afterWrite;
@@ -76,6 +77,17 @@ final class Builder {
     nested.inExpression = true;
     unplacedSubqueries.add(nested.pipeline);
     return nested;
+  }
+
+  /** Like {@link #nested}, for one that may be given up. */
+  Builder trial() {
+    Builder nested = nested(scope.copy());
+    nested.trial = true;
+    return nested;
+  }
+
+  boolean isTrial() {
+    return trial || (outer != null && outer.isTrial());
   }
 
   /** Rises with each subquery that is compiled for the next step. */
@@ -140,7 +152,7 @@ final class Builder {
 
   private void noteFallible() {
     fallibleAfterWrite = afterWrite;
-    if (outer != null) {
+    if (outer != null && !trial) {
       outer.noteFallible();
     }
   }

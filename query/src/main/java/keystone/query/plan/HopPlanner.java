@@ -9,6 +9,7 @@ import keystone.query.read.EdgeSlots;
 import keystone.query.read.ExpandStep;
 import keystone.query.read.Hop;
 import keystone.query.read.PushedFilter;
+import keystone.query.read.Shortlist;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a link that is a single edge, with every filter that its read can take. */
@@ -31,7 +32,7 @@ final class HopPlanner {
     this.uniqueness = uniqueness;
   }
 
-  void plan(Link link, boolean reversed) {
+  void plan(Link link, boolean reversed, @Nullable Shortlist farEnds) {
     PathPattern.Relationship syntax = (PathPattern.Relationship) link.syntax();
     PathPattern.Arrow arrow = Link.oriented(syntax.arrow(), reversed);
     String far = link.to(reversed);
@@ -52,7 +53,9 @@ final class HopPlanner {
     List<EdgeSlots> distinctFrom = uniqueness.rivalsOf(link, edge);
     builder.add(
         new ExpandStep(
-            new Hop(edge, into, farLabel, filters, bound, distinctFrom, Text.of(link, reversed))));
+            new Hop(edge, into, farLabel, filters, bound, distinctFrom, Text.of(link, reversed)),
+            builder.pipeline.lastStep(),
+            farEnds));
 
     uniqueness.addEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));

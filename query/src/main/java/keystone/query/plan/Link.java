@@ -39,6 +39,10 @@ record Link(
     return from(!reversed);
   }
 
+  boolean touches(String node) {
+    return left.equals(node) || right.equals(node);
+  }
+
   boolean isShortest() {
     return !selector.keepsAll();
   }
@@ -85,14 +89,12 @@ record Link(
   /** Whether this node is one of its ends, and a match of it may have no edge. */
   boolean mayEndWithoutEdge(String node) {
     PathPattern.Repeat repeat = repeat();
-    return (left.equals(node) || right.equals(node)) && repeat != null && repeat.min() == 0;
+    return touches(node) && repeat != null && repeat.min() == 0;
   }
 
   /** Whether any match of it shows that this node exists. */
   boolean proves(String node) {
     PathPattern.Repeat repeat = repeat();
-    return (left.equals(node) || right.equals(node))
-        && !isShortest()
-        && (repeat == null || repeat.min() > 0);
+    return touches(node) && !isShortest() && (repeat == null || repeat.min() > 0);
   }
 }

@@ -42,6 +42,7 @@ final class MatchPlanner {
   private final HopPlanner hops;
   private final RepeatPlanner repeats;
   private final List<Link> remaining;
+  private final ShortlistPlanner shortlists;
 
   /** A link, and whether it is walked from right to left. */
   private record Walk(Link link, boolean reversed) {
@@ -72,6 +73,7 @@ final class MatchPlanner {
     this.hops = new HopPlanner(builder, predicates, uniqueness);
     this.repeats = new RepeatPlanner(builder, predicates, uniqueness);
     this.remaining = new ArrayList<>(pattern.links);
+    this.shortlists = new ShortlistPlanner(builder, pattern, predicates, remaining);
   }
 
   /** Plans it as one of the statement's own clauses, whose order pages may show. */
@@ -100,7 +102,7 @@ final class MatchPlanner {
         || remaining.stream()
             .filter(link -> link.isShortest() && !hasNarrowEnd(link))
             .anyMatch(link -> repeats.bindReachable(link, order))
-        || order.bindStartByDetour()
+        || order.bindStartOfDetour(shortlists, predicates)
         || starts.startOne(remaining, uniqueness)
         || follow(true));
     predicates.applyReady();
@@ -136,9 +138,7 @@ final class MatchPlanner {
   /** Takes in a node that an earlier clause bound. */
   private void reuse(String node) {
     Binding.Vertex vertex = builder.vertex(node);
-    if (vertex.mayBeNull()
-        && pattern.links.stream()
-            .noneMatch(link -> link.left().equals(node) || link.right().equals(node))) {
+    if (vertex.mayBeNull() && pattern.links.stream().noneMatch(link -> link.touches(node))) {
       Evaluator present = Call.pure(List.of(vertex.value()), (v, _) -> isVertex(v[0]));
       builder.add(new FilterStep(present, Text.name(node) + " IS NOT NULL"));
     }
@@ -179,7 +179,8 @@ final class MatchPlanner {
     } else if (best.link.repeat() != null) {
       repeats.plan(best.link, best.reversed);
     } else {
-      hops.plan(best.link, best.reversed);
+      String far = best.link.to(best.reversed);
+      hops.plan(best.link, best.reversed, builder.scope.has(far) ? null : shortlists.ofFarEnd(far));
     }
     Stream.of(best.link.left(), best.link.right())
         .filter(best.link::proves)

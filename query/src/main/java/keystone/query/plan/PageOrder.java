@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import keystone.cypher.ast.Clause;
-import keystone.cypher.ast.PathPattern;
 import keystone.model.VertexId;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
@@ -16,8 +15,8 @@ import keystone.query.expression.Slot;
 import keystone.query.plan.Route.Kind;
 import keystone.query.plan.Route.Move;
 import keystone.query.read.EdgeSlots;
-import keystone.query.relational.ApplyStep;
-import keystone.query.relational.DistinctStep;
+import keystone.query.read.PagedStartStep;
+import keystone.query.read.Shortlist;
 import keystone.query.relational.RankStep;
 import keystone.query.relational.SortStep;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageOrder {
   private static final String NAME = "page order";
-
-  private static final int FEW_HOPS = 3;
 
   private final Builder builder;
   private final MatchPattern pattern;
@@ -50,7 +47,7 @@ final class PageOrder {
     Routes routes = builder.context.routes;
     routes.put(clause, route);
     detour = routes.detourOf(clause);
-    plain = routes.plain || (detour != null && !detour.isSortable());
+    plain = routes.plain || (detour != null && !detour.isSorted());
   }
 
   /** Whether starts must be chosen as if there were no indexes and constraints. */
@@ -83,43 +80,31 @@ final class PageOrder {
   }
 
   /**
-   * Where no sort gives the plain order, the detour only finds the vertices at which the plain
-   * route has matches, and that route is taken from them. Returns whether it has bound them.
+   * Where the plain route is taken, indexes may still narrow the vertices at which it starts.
+   * Returns whether it has bound them.
    */
-  boolean bindStartByDetour() {
-    if (detour == null
-        || !plain
-        || !detour.startsWithVertices()
-        || !route.moves.isEmpty()
-        || !pattern.links.stream().allMatch(this::canBeExhausted)
-        || pattern.predicates.stream().anyMatch(term -> Mentions.of(term).unrepeatable)) {
+  boolean bindStartOfDetour(ShortlistPlanner shortlists, Predicates predicates) {
+    Move start = detour == null || !plain ? null : detour.plainMove(route.moves.size());
+    if (start == null || !start.kind().scansVertices()) {
       return false;
     }
-    Move start = detour.plain().getFirst();
     String node = names.get(start.position());
-    move(start.kind(), node);
-    Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(inner, pattern.copyFor(inner)).plan();
-    inner.add(new DistinctStep(List.of(inner.vertex(node).value()), Text.name(node)));
-    inner.add(new SortStep(keysOf(inner, List.of(start)), false, NAME));
-    builder.add(new ApplyStep(inner.pipeline, false));
-    builder.scope.bind(node, inner.vertex(node));
-    return true;
-  }
-
-  /** Otherwise only a LIMIT would end the listing of its paths, and the detour has none. */
-  private boolean canBeExhausted(Link link) {
-    PathPattern.Repeat repeat = link.repeat();
-    if (repeat == null || repeat.max() <= FEW_HOPS) {
-      return true;
+    Shortlist shortlist = shortlists.ofStart(node);
+    if (shortlist == null) {
+      return false;
     }
-    // Its distinct ends are then found breadth first.
-    return pattern.links.size() == 1
-        && repeat.min() <= 1
-        && link.syntax() instanceof PathPattern.Relationship
-        && pattern.predicates.stream()
-            .flatMap(term -> Mentions.of(term).variables.stream())
-            .allMatch(name -> pattern.nodes.contains(name) || !pattern.fresh.contains(name));
+    move(start.kind(), node);
+    int label = predicates.labelOf(node);
+    int[] labels =
+        start.kind() == Kind.VERTICES
+            ? new int[] {label}
+            : predicates.possibleLabels(node).stream().toArray();
+    int slot = builder.newSlot();
+    builder.add(
+        new PagedStartStep(
+            labels, predicates.copyConstant(node, label), slot, shortlist, Text.name(node)));
+    builder.scope.bind(node, new Binding.Vertex(slot, label, false));
+    return true;
   }
 
   private void sortAtEndOfDetour() {

@@ -129,7 +129,7 @@ final class Predicates {
         name -> Objects.requireNonNull(pendingByVariable.get(name)).remove(term));
   }
 
-  private List<Term> mentioning(String variable) {
+  List<Term> mentioning(String variable) {
     return pendingByVariable.getOrDefault(variable, List.of());
   }
 
@@ -263,6 +263,20 @@ final class Predicates {
       }
     }
     return filters;
+  }
+
+  /** The same for a scan of a label's vertices, but they stay pending. */
+  List<PushedFilter> copyConstant(String node, int label) {
+    return pushableOn(node).stream()
+        .filter(test ->
+            (isStored(label, test.key) || builder.context.isKey(label, test.key))
+                && isConstant(test.operand))
+        .map(test ->
+            new PushedFilter(
+                isStored(label, test.key) ? builder.context.property(test.key) : null,
+                test.comparison,
+                builder.compile(test.operand)))
+        .toList();
   }
 
   PushedFilter take(Test test) {

@@ -21,7 +21,11 @@ final class Route {
     HOP_BACK,
     /** Paths, and vertices from a list, come in an order that no sort can restore. */
     UNSORTABLE,
-    UNSORTABLE_BACK
+    UNSORTABLE_BACK;
+
+    boolean scansVertices() {
+      return this == VERTICES || this == VERTICES_BY_LABEL;
+    }
   }
 
   /**
@@ -36,6 +40,11 @@ final class Route {
 
   void end() {
     steps = pipeline.steps().size();
+  }
+
+  /** Whether later steps may want only its first rows. Ask once the plan is made. */
+  boolean stopsEarly() {
+    return pipeline.stopsEarlyAfter(steps);
   }
 
   /** Whether a page shows an order that indexes may have changed. Ask once the plan is made. */

@@ -35,7 +35,7 @@ final class Routes {
     routes.forEach((clause, route) -> {
       Route other = plainRoutes.routes.get(clause);
       if (other != null && route.isPaged() && !route.moves.equals(other.moves)) {
-        next.detours.put(clause, Detour.between(route.moves, other.moves));
+        next.detours.put(clause, Detour.between(route.moves, other.moves, route.stopsEarly()));
       }
     });
     return next.detours.isEmpty() ? null : next;

@@ -1,6 +1,7 @@
 package keystone.query.read;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import keystone.model.KeystoneException;
@@ -8,6 +9,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
+import keystone.query.execution.Step;
 import keystone.query.execution.StreamingStep;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,27 @@ public final class ExpandStep extends StreamingStep {
   private static final int FIRST_SLICE_ROWS = 16;
 
   private final Hop hop;
+  private final @Nullable Step before;
+  private final @Nullable Shortlist farEnds;
   private @Nullable HopOutput output;
 
-  public ExpandStep(Hop hop) {
+  private boolean countedByScan;
+
+  /**
+   * Makes the step.
+   *
+   * @param before the step whose rows it gets
+   * @param farEnds the only ones that can be part of a match, if they can be found another way
+   */
+  public ExpandStep(Hop hop, @Nullable Step before, @Nullable Shortlist farEnds) {
     this.hop = hop;
+    this.before = before;
+    this.farEnds = farEnds;
+  }
+
+  @Override
+  public boolean isIdle() {
+    return countedByScan;
   }
 
   @Override
@@ -43,18 +62,6 @@ public final class ExpandStep extends StreamingStep {
             .toArray();
     Demand.FirstRows first = demand.firstRows();
 
-    demand.mayDropRows();
-    demand.use(edge.from());
-    if (hop.into()) {
-      demand.use(edge.to());
-    }
-    if (hop.bound() != null) {
-      hop.bound().operand().require(demand);
-    }
-    for (EdgeSlots earlier : hop.distinctFrom()) {
-      demand.use(earlier.id());
-      demand.useAll(earlier.endsOpenTo(edge));
-    }
     output =
         new HopOutput(
             far,
@@ -67,6 +74,31 @@ public final class ExpandStep extends StreamingStep {
             demand.duplicates(),
             demand.isStable(),
             first != null && edge.properties().canLimit(first) ? first : null);
+    demand.mayDropRows();
+    countedByScan =
+        output.isEmpty()
+            && output.duplicates() == Demand.Duplicates.COUNTED
+            && !demand.isOrdered()
+            && hop.takesWholeLists()
+            && before instanceof ScanStep scan
+            && scan.countEdges(edge, demand);
+    if (countedByScan) {
+      return;
+    }
+    demand.use(edge.from());
+    if (hop.into()) {
+      demand.use(edge.to());
+    }
+    if (hop.bound() != null) {
+      hop.bound().operand().require(demand);
+    }
+    for (EdgeSlots earlier : hop.distinctFrom()) {
+      demand.use(earlier.id());
+      demand.useAll(earlier.endsOpenTo(edge));
+    }
+    if (farEnds != null) {
+      farEnds.require(demand);
+    }
   }
 
   @Override
@@ -108,11 +140,14 @@ public final class ExpandStep extends StreamingStep {
       return true;
     }
     sources.merge(needed);
-    return new Expansion(execution, taken, needed, batch, sources).run(next);
+    return new Expansion(execution, taken, needed, batch, sources).run(farEnds, next);
   }
 
   @Override
-  public Description describe() {
+  public @Nullable Description describe() {
+    if (countedByScan) {
+      return null;
+    }
     HopOutput needed = Objects.requireNonNull(output);
     StringJoiner details = new StringJoiner(" ").add(hop.pattern());
     if (!hop.filters().isEmpty()) {
@@ -130,6 +165,12 @@ public final class ExpandStep extends StreamingStep {
     if (needed.firstRows() != null) {
       details.add("limited");
     }
-    return new Description(hop.into() ? "Expand(Into)" : "Expand(All)", details.toString());
+    if (farEnds != null) {
+      details.add("or by shortlist");
+    }
+    return new Description(
+        hop.into() ? "Expand(Into)" : "Expand(All)",
+        details.toString(),
+        farEnds == null ? List.of() : List.of(farEnds.pipeline()));
   }
 }

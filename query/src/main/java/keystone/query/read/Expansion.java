@@ -16,6 +16,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
+import keystone.query.execution.Work;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class Expansion {
 
   /** About how many edges a storage node scans in the time that it takes to look up a vertex. */
   private static final int EDGES_PER_LOOKUP = 32;
+
+  /** The edges of one read from which a shortlist may save more than its rounds cost. */
+  private static final int MANY_ROWS = 2048;
 
   private final Execution execution;
   private final Hop hop;
@@ -60,7 +64,7 @@ final class Expansion {
   }
 
   /** Returns false if no more rows are wanted. */
-  boolean run(Sink next) {
+  boolean run(@Nullable Shortlist shortlist, Sink next) {
     Pairs pairs = sources.pairs();
     if (pairs != null && !chooseSide(pairs)) {
       return true;
@@ -95,13 +99,37 @@ final class Expansion {
             split ? execution.open(spec(limit, projection, reversed, !reversed), input) : null) {
       EdgeJoin join = new EdgeJoin(execution, hop, needed, batch, sources, recheck, reversed);
       Sweep sweep = new Sweep(execution, read, incoming);
-      while (sweep.advance(SWEEP_ROWS)) {
-        if (!join.emit(index(sweep), next)) {
-          return false;
+      if (shortlist == null
+          || !(narrow(sweep, MANY_ROWS, shortlist) || narrow(sweep, SWEEP_ROWS, shortlist))) {
+        for (boolean more = sweep.extend(SWEEP_ROWS); more; ) {
+          if (!join.emit(index(sweep), next)) {
+            return false;
+          }
+          more = sweep.advance(SWEEP_ROWS);
+          if (shortlist != null) {
+            execution.work().fundOf(shortlist).add(sweep.rowCount());
+          }
         }
+        return true;
       }
-      return true;
     }
+    return run(null, next);
+  }
+
+  /**
+   * Reads up to so many edges, and returns whether the far ends have then been found from their own
+   * side.
+   */
+  private boolean narrow(Sweep sweep, int rows, Shortlist shortlist) {
+    int before = sweep.rowCount();
+    sweep.extend(rows);
+    if (sweep.rowCount() < MANY_ROWS) {
+      return false;
+    }
+    Work.Fund fund = execution.work().fundOf(shortlist);
+    fund.add(sweep.rowCount() - before);
+    farEnds = fund.spend(most -> shortlist.findForAny(execution, batch, most));
+    return farEnds != null;
   }
 
   /** Returns false if it finds that there are no edges at all. */

@@ -1,6 +1,7 @@
 package keystone.query.read;
 
 import java.util.List;
+import keystone.model.read.ReadSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,16 @@ public record Hop(
     @Nullable PushedFilter bound,
     List<EdgeSlots> distinctFrom,
     String pattern) {
+
+  /** Whether it matches every edge of its types in one direction. */
+  boolean takesWholeLists() {
+    return !into
+        && farLabel == ReadSpec.ANY_LABEL
+        && filters.isEmpty()
+        && bound == null
+        && distinctFrom.isEmpty()
+        && !edge.isUndirected();
+  }
 
   Hop withoutBound() {
     return new Hop(edge, into, farLabel, filters, null, distinctFrom, pattern);

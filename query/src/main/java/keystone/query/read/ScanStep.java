@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.model.Direction;
 import keystone.model.column.ValueColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -48,6 +49,7 @@ public final class ScanStep extends StreamingStep {
   private boolean countOnly;
   private boolean stopsEarly;
   private boolean stable;
+  private @Nullable EdgeTotal edges;
   private Demand.@Nullable FirstRows firstRows;
 
   /**
@@ -71,6 +73,24 @@ public final class ScanStep extends StreamingStep {
 
   public boolean reads(VertexRead read) {
     return scanned instanceof ScannedVertices vertices && vertices.target().equals(read);
+  }
+
+  /** Takes over the counting of a hop from its vertices, if it has no other use for them. */
+  boolean countEdges(EdgeSlots edge, Demand afterHop) {
+    int[] live = afterHop.liveSlots();
+    if (scanned instanceof ScannedVertices vertices
+        && vertices.target().slot() == edge.from()
+        && join == null
+        && search == null
+        && scanned.filters().isEmpty()
+        && !vertices.target().wantsWholeRows()
+        && Arrays.stream(live)
+            .noneMatch(slot -> slot == edge.from() || properties.nameIn(slot) != null)) {
+      edges =
+          new EdgeTotal(
+              vertices.label(), edge.outgoing() ? Direction.OUT : Direction.IN, edge.types());
+    }
+    return edges != null;
   }
 
   @Override
@@ -113,6 +133,10 @@ public final class ScanStep extends StreamingStep {
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
 
+    if (edges != null) {
+      return Sweep.emitCounts(
+          batch, new int[batch.size()], batch.weights(), new long[] {edges.count(execution)}, next);
+    }
     List<Filter> filters = new ArrayList<>(PushedFilter.resolve(scanned.filters(), execution));
     Pairing pairing = ScanStep::pairWithAll;
     if (join != null) {
@@ -142,10 +166,16 @@ public final class ScanStep extends StreamingStep {
     if (limit.isBounded() && isByKeys(firstRows)) {
       limit = new Limit(limit.rows(), Filter.KEY, limit.descending());
     }
+    // A trial that got so many would be given up.
+    boolean tried =
+        execution.work().rowsLeft() < Integer.MAX_VALUE && !limit.isBounded() && !countOnly;
+    limit = tried ? new Limit(execution.work().rowsLeft() + 1, Limit.ANY_ORDER, false) : limit;
+    // Only a stable limit is on all of a node's partitions together. Keys never tie.
+    boolean inOrder = tried || (stable && limit.orderBy() != Filter.KEY);
     try (Read read =
         EdgesByEntry.open(
             execution,
-            scanned.spec(execution, filters, limit.withStable(stable), tokens, countOnly))) {
+            scanned.spec(execution, filters, limit.withStable(inOrder), tokens, countOnly))) {
       if (countOnly) {
         long[] count = Sweep.countByInput(read, 1);
         return Sweep.emitCounts(batch, new int[batch.size()], batch.weights(), count, next);
@@ -227,6 +257,7 @@ public final class ScanStep extends StreamingStep {
         scanned
             + (join == null ? "" : " joining on " + join)
             + (countOnly ? " counting" : "")
+            + (edges == null ? "" : " edges")
             + (firstRows == null ? "" : " limited")
             + index.map(name -> " using " + name).orElse(""));
   }

@@ -84,6 +84,10 @@ public final class ScannedVertices implements Scanned {
     return indexed ? "NodeIndexSeek" : "NodeByLabelScan";
   }
 
+  int label() {
+    return label;
+  }
+
   VertexRead target() {
     return target;
   }

@@ -7,6 +7,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
+import keystone.query.execution.Work;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +20,22 @@ public final class Sweep {
   /** How much of a read a step takes before it passes rows on. */
   static final long ENOUGH_BYTES = 16 << 20;
 
+  /** What it counts as when a node has gone through as much as one reply allows. */
+  private static final int ROWS_PER_SPARSE_REPLY = 2048;
+
   private final Memory.Scope scope;
+  private final Work work;
   private @Nullable Read read;
   private @Nullable Read following;
   private final List<Rows> chunks = new ArrayList<>();
+  private long pauseAtWork = Long.MAX_VALUE;
   private int rowCount;
   private long sizeBytes;
 
   /** Takes all of one read, and then all of another if there is one. */
   Sweep(Execution execution, Read read, @Nullable Read following) {
     this.scope = execution.memory().scope();
+    this.work = execution.work();
     this.read = read;
     this.following = following;
   }
@@ -42,8 +49,17 @@ public final class Sweep {
     rowCount = 0;
     scope.grow(-sizeBytes);
     sizeBytes = 0;
-    while (read != null && rowCount < wantedRows && sizeBytes < ENOUGH_BYTES) {
-      Rows rows = read.next();
+    return extend(wantedRows);
+  }
+
+  /** The same, keeping the chunks that it has. */
+  boolean extend(int wantedRows) {
+    while (read != null
+        && rowCount < wantedRows
+        && sizeBytes < ENOUGH_BYTES
+        && work.rows() < pauseAtWork) {
+      Rows rows = read.nextOrEmpty();
+      work.read(rows == null ? 0 : rows.size() == 0 ? ROWS_PER_SPARSE_REPLY : rows.size());
       if (rows == null) {
         read = following;
         following = null;
@@ -56,6 +72,15 @@ public final class Sweep {
       }
     }
     return rowCount > 0;
+  }
+
+  /** Has it take no more chunks once the run has done so much work. */
+  void pauseAt(long workRows) {
+    pauseAtWork = workRows;
+  }
+
+  boolean hasEnded() {
+    return read == null;
   }
 
   List<Rows> chunks() {

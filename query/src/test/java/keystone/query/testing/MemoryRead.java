@@ -98,7 +98,9 @@ final class MemoryRead implements Read {
               scan.limit());
       case ReadSpec.EdgeScan scan ->
           add(
-              graph.vertices().stream().flatMap(start -> outgoingRows(graph, start, scan.type())),
+              graph.vertices().stream()
+                  .filter(start -> hasLabel(start, scan.halves().label()))
+                  .flatMap(start -> scannedRows(graph, start, scan)),
               scan.limit());
       case ReadSpec.Fetch _ ->
           inputs(input).forEach(i -> add(vertexRow(graph, i, input.vertices().get(i)), Limit.NONE));
@@ -154,11 +156,20 @@ final class MemoryRead implements Read {
         .filter(row -> withinBound(row, spec.bound(), input, i));
   }
 
-  private static Stream<Row> outgoingRows(StoredGraph graph, VertexId start, int type) {
+  private static Stream<Row> scannedRows(
+      StoredGraph graph, VertexId start, ReadSpec.EdgeScan scan) {
     return graph.halves(start).stream()
-        .filter(half -> half.direction() == Direction.OUT && half.type() == type)
+        .filter(half -> half.direction() == scan.halves().direction())
+        .filter(half -> half.type() == scan.type() || scan.type() == ReadSpec.ANY_LABEL)
         .map(half ->
-            new Row(0, type, Direction.OUT, start, half.far(), half.edgeId(), half.properties()));
+            new Row(
+                0,
+                half.type(),
+                half.direction(),
+                start,
+                half.far(),
+                half.edgeId(),
+                half.properties()));
   }
 
   private static boolean withinBound(Row row, @Nullable Filter bound, ReadInput input, int i) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
 
@@ -16,6 +17,7 @@ final class MemorySchema {
   private final List<Catalog.Key> keys = new ArrayList<>();
   private final List<TimeProperty> timeProperties = new ArrayList<>();
   private final List<Unique> uniques = new ArrayList<>();
+  private final List<Index> indexes = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
 
   Catalog catalog() {
@@ -31,11 +33,29 @@ final class MemorySchema {
             catalog.properties().with(asSent(properties)),
             List.copyOf(keys),
             List.copyOf(timeProperties),
-            List.of(),
+            List.copyOf(indexes),
             List.copyOf(uniques));
   }
 
   boolean change(SchemaCommand command) {
+    if (command instanceof SchemaCommand.CreateIndex index) {
+      // Only plans use it, and its names must be known.
+      int owner =
+          (index.onEdges() ? catalog.types() : catalog.labels())
+              .token(index.labelsOrTypes().getFirst());
+      List<Integer> properties =
+          index.properties().stream().map(catalog.properties()::token).toList();
+      indexes.add(
+          new Index(
+              indexes.size() + 1,
+              "index" + indexes.size(),
+              index.onEdges(),
+              owner,
+              properties,
+              100));
+      publish();
+      return true;
+    }
     if (!(command instanceof SchemaCommand.CreateConstraint key)) {
       throw KeystoneException.unsupported("This command, in memory,");
     }

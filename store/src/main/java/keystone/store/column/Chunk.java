@@ -84,6 +84,27 @@ public final class Chunk {
     return shape.min(column) + Bits.unpack(data, start, bit, Bits.mask(width));
   }
 
+  /**
+   * The first row at which the running sum of the first column reaches a value, or the last row.
+   * The array has the sum to start from, and gets that before this row.
+   */
+  public int rowReaching(long least, long[] sum) {
+    int width = shape.width(0);
+    long mask = Bits.mask(width);
+    long min = shape.min(0);
+    long reached = sum[0];
+    int row = 0;
+    for (; row < rows - 1; row++) {
+      long next = reached + min + Bits.unpack(data, start, row * width, mask);
+      if (next >= least) {
+        break;
+      }
+      reached = next;
+    }
+    sum[0] = reached;
+    return row;
+  }
+
   public @Nullable Object value(int column, int row) {
     long bits = bits(column, row);
     return switch (shape.kind(column)) {

@@ -26,7 +26,7 @@ record Counted(int label, @Nullable Direction direction, int type) {
     return switch (spec) {
       case ReadSpec.Scan scan -> new Counted(scan.label(), null, 0);
       case ReadSpec.EdgeScan scan when !scan.starts() ->
-          new Counted(ReadSpec.ANY_LABEL, Direction.OUT, scan.type());
+          new Counted(scan.halves().label(), scan.halves().direction(), scan.type());
       default -> null;
     };
   }

@@ -73,7 +73,7 @@ final class EdgeScanReader implements TargetReader {
     this.context = context;
 
     this.spec = spec;
-    tag = spec.type() < 0 ? -1 : ListTag.of(spec.type(), Direction.OUT);
+    tag = spec.type() < 0 ? -1 : ListTag.of(spec.type(), spec.halves().direction());
     anyOrderLimit = spec.limit().enoughRows();
     filter = new RowFilter(spec.filters());
     expiry = ExpiryFilter.of(spec.expiries(), spec.type());
@@ -85,10 +85,11 @@ final class EdgeScanReader implements TargetReader {
             true,
             spec.type(),
             rows -> context.examinedRows += rows);
+    // References and index files know only of outgoing halves.
+    int subject = spec.halves().direction() == Direction.OUT ? spec.type() : ReadSpec.ANY_LABEL;
     planner =
-        new SourcePlanner(
-            context.fetches, true, spec.type(), spec.filters(), search, this::hasRows);
-    ReadSpec.Expand expand = outgoing(spec.filters(), spec.limit(), spec.projection());
+        new SourcePlanner(context.fetches, true, subject, spec.filters(), search, this::hasRows);
+    ReadSpec.Expand expand = ofOneVertex(spec.filters(), spec.limit(), spec.projection());
     expander = new ExpandReader(context, expand, ReadInput.of(start));
   }
 
@@ -116,7 +117,7 @@ final class EdgeScanReader implements TargetReader {
       return null;
     }
     range = plan.rangeFrom(fromHash, ScanReader.rowsPerStep(context, anyOrderLimit, from));
-    ahead = ScanReader.following(plan, range, anyOrderLimit, from);
+    ahead = ScanReader.following(context, plan, range, anyOrderLimit, from);
     candidates.clear();
     plan.sources().forEach(source -> propose(source, cutoff));
     proposeChanged(partition, view, planner.sought(cutoff));
@@ -181,7 +182,7 @@ final class EdgeScanReader implements TargetReader {
     ExpandReader witness =
         new ExpandReader(
             context,
-            outgoing(filters, Limit.NONE, Projection.COUNT),
+            ofOneVertex(filters, Limit.NONE, Projection.COUNT),
             ReadInput.of(VertexColumn.of(owner)));
     int wantedBefore = context.fetches.wantedCount();
     int groupsBefore = context.rows.groupCount();
@@ -191,11 +192,11 @@ final class EdgeScanReader implements TargetReader {
     return context.fetches.wantedCount() > wantedBefore ? context.expectsNextToPass() : found;
   }
 
-  private ReadSpec.Expand outgoing(List<Filter> filters, Limit limit, Projection projection) {
+  private ReadSpec.Expand ofOneVertex(List<Filter> filters, Limit limit, Projection projection) {
     return new ReadSpec.Expand(
-        true,
-        false,
-        new int[] {spec.type()},
+        spec.halves().direction() == Direction.OUT,
+        spec.halves().direction() == Direction.IN,
+        spec.types(),
         ReadSpec.ANY_LABEL,
         filters,
         null,
@@ -223,10 +224,12 @@ final class EdgeScanReader implements TargetReader {
 
   private void propose(VertexRecord record) {
     context.examinedRows += ScanReader.COST_OF_A_RECORD;
-    if (!record.seek(tag) || !range.contains(record.readKey(vertex).hash())) {
+    if (!hasLabel(record.label())
+        || !(isOfAnyType() || record.seek(tag))
+        || !range.contains(record.readKey(vertex).hash())) {
       return;
     }
-    if (record.isLong()) {
+    if (isOfAnyType() || record.isLong()) {
       matchesOf(vertex.toId()).unknown = true;
     } else {
       record.forEachChunk(chunk, rows -> proposeIfAnyPasses(rows, vertex.toId()));
@@ -249,7 +252,7 @@ final class EdgeScanReader implements TargetReader {
   private void proposeChanged(Partition partition, PartitionView view, @Nullable Sought sought) {
     Consumer<Entry> collector =
         entry -> {
-          if (entry.writesEdgeOf(tag)) {
+          if (entry.writesEdgeOf(isOfAnyType() ? entry.tag() : tag) && hasLabel(entry.label())) {
             long hash = VertexHash.of(entry.label(), entry.key());
             if (range.contains(hash) && partition.owns(hash)) {
               proposeIfAnyPasses(
@@ -278,6 +281,14 @@ final class EdgeScanReader implements TargetReader {
   /** A segment's bounds may rule it out as a proposer. Its tombstones count when expanding. */
   private boolean hasRows(SegmentFooter footer) {
     Shape summary = footer.summary(tag);
-    return summary != null && !filter.excludes(summary);
+    return isOfAnyType() || (summary != null && !filter.excludes(summary));
+  }
+
+  private boolean isOfAnyType() {
+    return spec.type() == ReadSpec.ANY_LABEL;
+  }
+
+  private boolean hasLabel(int label) {
+    return ReadSpec.covers(spec.halves().label(), label);
   }
 }

@@ -3,10 +3,12 @@ package keystone.store.read;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import keystone.model.io.FormatException;
+import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
@@ -32,7 +34,11 @@ final class ReadAttempt {
   /** Every row has a cell for each, and rows are appended hundreds at a time. */
   private static final int MAX_PROPERTIES = 4096;
 
+  /** So many replies of a stable scan are each an eighth of the next. */
+  private static final int GROWING_REPLIES = 4;
+
   private final ReadTask task;
+  private final int earlierReplies;
   private final Read request;
   private final Projection projection;
   private final boolean isScan;
@@ -44,7 +50,7 @@ final class ReadAttempt {
   private final Prefetcher prefetcher;
   private final Function<Throwable, Reason> reasons;
   private final boolean sampled;
-  private final long enoughRows;
+  private final int enoughRows;
   private final List<Refusal> refused = new ArrayList<>();
   private final IntList missed = new IntArrayList();
   private boolean progressed;
@@ -69,11 +75,16 @@ final class ReadAttempt {
     isStableScan = isScan && request.spec().isStableScan();
     fetches = context.fetches;
     rows = context.rows;
+    byte[] within = request.cursor().within();
+    earlierReplies = isStableScan && within.length > 0 ? within[within.length - 1] : 0;
+    Limit limit = request.spec().limit();
     // Later partitions of a stable scan have only rows that come after these.
-    enoughRows =
-        isStableScan
-            ? Math.clamp(request.spec().limit().enoughRows(), 1, context.rowBudget)
-            : context.rowBudget;
+    long stableRows =
+        limit.isBounded() || earlierReplies == GROWING_REPLIES
+            ? limit.enoughRows()
+            : (long) Limit.FIRST_STABLE_ROWS << 3 * earlierReplies;
+    enoughRows = isStableScan ? Math.clamp(stableRows, 1, context.rowBudget) : context.rowBudget;
+    context.firstStepRows = enoughRows;
     TargetReader byRows =
         switch (request.spec()) {
           case ReadSpec.Fetch fetch
@@ -155,7 +166,7 @@ final class ReadAttempt {
     int wantedBefore = fetches.wantedCount();
     long bytesBefore = context.replyBytes;
     byte[] within = target == request.cursor().target() ? request.cursor().within() : AT_START;
-    Position start = within.length > 0 ? Position.decode(within) : null;
+    Position start = within.length > 1 ? Position.decode(within) : null;
     Throwable failure;
     try {
       failure = readSteps(partition, view.seenBy(context.visibility), target, start);
@@ -236,7 +247,13 @@ final class ReadAttempt {
         && isTimeUp.getAsBoolean();
   }
 
+  /** A stable scan's cursor ends in a byte that counts its replies. */
   private void endAt(int target, @Nullable Position position) {
-    next = new ReadCursor(target, position == null ? AT_START : position.encode());
+    byte[] within = position == null ? AT_START : position.encode();
+    if (isStableScan) {
+      within = Arrays.copyOf(within, within.length + 1);
+      within[within.length - 1] = (byte) Math.min(earlierReplies + 1, GROWING_REPLIES);
+    }
+    next = new ReadCursor(target, within);
   }
 }

@@ -36,6 +36,9 @@ public final class ReadContext {
   /** What {@link #rows} take, as {@link RowEmitter} counts. */
   long replyBytes;
 
+  /** What a scan's first step should aim for, in case that fills the reply. */
+  int firstStepRows;
+
   private int rowsGuessed;
 
   ReadContext(

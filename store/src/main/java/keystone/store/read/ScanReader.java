@@ -60,6 +60,8 @@ final class ScanReader implements TargetReader {
   private final @Nullable TermSearch search;
   private final SourcePlanner planner;
   private final KeySeek keys;
+  private final boolean hasKeys;
+  private final boolean testsOnlyKeys;
   private final RowResolver resolver;
   private final RowResolver decider;
   private final RowEmitter emitter;
@@ -101,6 +103,9 @@ final class ScanReader implements TargetReader {
             search,
             footer -> footer.hasRowsOf(label));
     keys = new KeySeek(context, spec);
+    hasKeys =
+        label >= 0 && label < Catalog.FIRST_INTERNAL_LABEL && !givesCandidates && search == null;
+    testsOnlyKeys = decidingTokens == 0;
     decider =
         new RowResolver(context.visibility, context.fetches, context.ownChanges, decidingTokens);
     int tokenMask = decidingTokens | RowEmitter.tokenMask(List.of(), spec.projection());
@@ -108,15 +113,25 @@ final class ScanReader implements TargetReader {
     emitter = new RowEmitter(context, spec.projection());
   }
 
-  /** How many rows a step should aim for. A small limit starts small, in case that is enough. */
+  /** How many rows a step should aim for. Steps start small if few rows may be enough, and grow. */
   static int rowsPerStep(ReadContext context, long limit, @Nullable Position start) {
-    return start == null ? (int) Math.min(limit, context.rowBudget) : context.rowBudget;
+    int rows =
+        context.fetches.wantedCount() > 0
+            ? context.rowBudget
+            : Math.clamp(context.examinedRows / 4, context.firstStepRows, context.rowBudget);
+    return start == null ? (int) Math.min(limit, rows) : rows;
   }
 
   /** Where the next step starts, if the scan is one that reads every block. */
   static @Nullable Position following(
-      SourcePlanner.Plan plan, HashRange range, long limit, @Nullable Position start) {
-    boolean maySoonEnd = start == null && limit < Long.MAX_VALUE;
+      ReadContext context,
+      SourcePlanner.Plan plan,
+      HashRange range,
+      long limit,
+      @Nullable Position start) {
+    boolean maySoonEnd =
+        (start == null && limit < Long.MAX_VALUE)
+            || rowsPerStep(context, limit, start) < context.rowBudget;
     return plan.usesIndex() || range.isLast() || maySoonEnd
         ? null
         : Position.atHash(range.to() + 1, 0);
@@ -136,43 +151,60 @@ final class ScanReader implements TargetReader {
   public @Nullable Position step(
       Partition partition, PartitionView view, int target, @Nullable Position start) {
     ahead = null;
-    IndexCutoff cutoff = withinCutoff == null ? null : findCutoff(view, withinCutoff);
     int wantedBefore = context.fetches.wantedCount();
     long fromHash = start == null ? 0 : start.hash();
-    SourcePlanner.Plan plan = planner.plan(view, fromHash, cutoff);
-    if (context.fetches.wantedCount() > wantedBefore) {
-      return null;
-    }
-    if (plan.sources().isEmpty() && !mayHaveChanges(view)) {
-      return null;
-    }
     long before = start == null ? 0 : start.emitted();
-    keys.forgetGuesses();
-    List<VertexId> byKeys =
-        maySeekKeys(plan, cutoff, start)
-            ? keys.candidates(partition, view, key -> passes(view, key))
-            : null;
-    if (context.fetches.wantedCount() > wantedBefore) {
-      return null;
-    }
-    range =
-        byKeys != null
-            ? new HashRange(fromHash, HashRange.LAST_HASH)
-            : plan.rangeFrom(fromHash, rowsPerStep(context, anyOrderLimit, start));
-    ahead = following(plan, range, anyOrderLimit, start);
+    range = new HashRange(fromHash, HashRange.LAST_HASH);
     wanted = anyOrderLimit - before;
     emitted = 0;
     chosen = null;
-    if (byKeys != null) {
-      for (VertexId key : byKeys) {
+    keys.forgetGuesses();
+    boolean maySeek = hasKeys && (start == null || start.isByKeys());
+    boolean byKeys = maySeek && testsOnlyKeys && readByKeys(partition, view);
+    if (!byKeys) {
+      IndexCutoff cutoff = withinCutoff == null ? null : findCutoff(view, withinCutoff);
+      SourcePlanner.Plan plan = planner.plan(view, fromHash, cutoff);
+      if (context.fetches.wantedCount() > wantedBefore
+          || (plan.sources().isEmpty() && !mayHaveChanges(view))) {
+        return null;
+      }
+      byKeys = maySeek && !testsOnlyKeys && !isNarrow(plan, cutoff) && readByKeys(partition, view);
+      if (!byKeys) {
+        range = plan.rangeFrom(fromHash, rowsPerStep(context, anyOrderLimit, start));
+        ahead = following(context, plan, range, anyOrderLimit, start);
+        readSources(partition, view, plan, cutoff);
+      }
+    }
+    context.rows.endGroup(0, emitted);
+    return range.isLast() || emitted >= wanted
+        ? null
+        : Position.atHash(range.to() + 1, before + emitted, byKeys);
+  }
+
+  /** Returns false, having given nothing, if the partition is better scanned. */
+  private boolean readByKeys(Partition partition, PartitionView view) {
+    int wantedBefore = context.fetches.wantedCount();
+    List<VertexId> found = keys.candidates(partition, view, key -> passes(view, key));
+    if (context.fetches.wantedCount() > wantedBefore) {
+      return true;
+    }
+    if (found != null && !found.isEmpty()) {
+      for (VertexId key : found) {
         if (range.contains(key.hash())) {
           chosen().add(key.label(), key.key(), key.text());
         }
       }
-      if (chosen != null) {
-        resolveAll(view, chosen.vertices());
-      }
-    } else if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
+      resolveAll(view, chosen().vertices());
+    }
+    return found != null;
+  }
+
+  private void readSources(
+      Partition partition,
+      PartitionView view,
+      SourcePlanner.Plan plan,
+      @Nullable IndexCutoff cutoff) {
+    if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
       Sought sought = label == ReadSpec.ANY_LABEL ? null : planner.sought(cutoff);
       collectChanged(partition, view, sought, search, mayMakeAMatch);
       for (Source source : plan.sources()) {
@@ -186,22 +218,12 @@ final class ScanReader implements TargetReader {
     } else {
       readLayers(partition, view, plan.sources());
     }
-    context.rows.endGroup(0, emitted);
-    return range.isLast() || emitted >= wanted
-        ? null
-        : Position.atHash(range.to() + 1, before + emitted, byKeys != null);
   }
 
-  /** Unless something narrower serves, or an earlier step has found the keys too many. */
-  private boolean maySeekKeys(
-      SourcePlanner.Plan plan, @Nullable IndexCutoff cutoff, @Nullable Position start) {
-    return label >= 0
-        && label < Catalog.FIRST_INTERNAL_LABEL
-        && !givesCandidates
-        && search == null
-        && !plan.usesIndex()
-        && (start == null || start.isByKeys())
-        && (keys.narrows() || !plan.sources().isEmpty() || planner.sought(cutoff) == null);
+  /** Whether an index, or a search of the changes in memory, finds the candidates. */
+  private boolean isNarrow(SourcePlanner.Plan plan, @Nullable IndexCutoff cutoff) {
+    return plan.usesIndex()
+        || (plan.sources().isEmpty() && !keys.narrows() && planner.sought(cutoff) != null);
   }
 
   private boolean passes(PartitionView view, VertexId key) {

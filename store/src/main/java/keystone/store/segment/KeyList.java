@@ -86,8 +86,10 @@ public final class KeyList {
       TextKeys.collect(page, label, range, found);
     } else if (page != null) {
       Chunk distances = new Chunk().wrapFramed(page);
-      long key = firsts[number];
-      for (int row = 0; row < distances.rows() && key <= range.high; row++) {
+      long[] before = {firsts[number]};
+      int first = distances.rowReaching(range.low, before);
+      long key = before[0];
+      for (int row = first; row < distances.rows() && key <= range.high; row++) {
         key += distances.bits(0, row);
         if (range.place(key) == 0) {
           found.add(VertexId.of(label, key));
@@ -164,10 +166,8 @@ public final class KeyList {
 
   private static boolean has(ByteReader page, long firstKey, long sought) {
     Chunk distances = new Chunk().wrapFramed(page);
-    long key = firstKey;
-    for (int row = 0; row < distances.rows() && key < sought; row++) {
-      key += distances.bits(0, row);
-    }
-    return key == sought;
+    long[] before = {firstKey};
+    int row = distances.rowReaching(sought, before);
+    return before[0] + distances.bits(0, row) == sought;
   }
 }

@@ -63,6 +63,12 @@ public final class ExpectedRows {
       ModelGraph graph, ReadSpec spec, ReadInput input, List<ReadReply> replies) {
     replies.forEach(reply -> assertThat(reply.refused()).isEmpty());
     Limit limit = spec.limit();
+    if (spec.isScan() && spec.projection().countOnly() && !limit.isBounded()) {
+      assertThat(Reads.count(replies))
+          .as("%s", spec)
+          .isEqualTo(expected(graph, spec, input, 0).size());
+      return;
+    }
     for (int target = 0; target < Math.max(1, input.size()); target++) {
       List<Row> rows = expected(graph, spec, input, target);
       List<String> all = describe(rows, spec.projection());
@@ -126,7 +132,9 @@ public final class ExpectedRows {
       }
     } else if (spec instanceof ReadSpec.EdgeScan scan) {
       for (Change.AddEdge half : graph.halves()) {
-        if (half.direction() == Direction.OUT && half.type() == scan.type()) {
+        if (half.direction() == scan.halves().direction()
+            && hasLabel(half.vertex(), scan.halves().label())
+            && (half.type() == scan.type() || scan.type() == ReadSpec.ANY_LABEL)) {
           rows.add(
               new Row(
                   half.type(),

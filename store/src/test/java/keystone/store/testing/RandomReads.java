@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.column.ValueColumn;
@@ -64,7 +65,13 @@ public record RandomReads(RandomData data) {
     return data.oneIn(2)
         ? new ReadSpec.Scan(label(), List.of(), Limit.NONE, Projection.COUNT)
         : new ReadSpec.EdgeScan(
-            data.random.nextInt(-1, 2), false, List.of(), Limit.NONE, Projection.COUNT, expiries());
+            data.random.nextInt(-2, 2),
+            new ReadSpec.Halves(label(), data.pick(List.of(Direction.values()))),
+            false,
+            List.of(),
+            Limit.NONE,
+            Projection.COUNT,
+            expiries());
   }
 
   private ReadSpec keyScan() {
