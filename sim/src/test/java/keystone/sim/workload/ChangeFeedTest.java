@@ -13,6 +13,7 @@ import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,26 @@ final class ChangeFeedTest {
             events(
                 "[]", "event.state.after.properties.x - event.state.before.properties.x, count(*)"))
         .isEqualTo("[1, 20]");
+  }
+
+  @Test
+  void aWriteThatBeganBeforeTheFeedWasTurnedOnHasItsEvent() {
+    run(ALTER + "'OFF'");
+    var write =
+        cluster.start(
+            1,
+            transaction -> {
+              CalmCluster.step(transaction, "MATCH (a:A) SET a.x = 9", Map.of());
+              Fiber.sleep(Duration.ofSeconds(3).toNanos());
+              transaction.commit();
+              return true;
+            });
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    run(ALTER + "'FULL'");
+    from = one("CALL db.cdc.current()");
+    cluster.await(write);
+
+    assertThat(events("[]", KINDS)).isEqualTo("[[nu, nu]]");
   }
 
   @Test
