@@ -28,8 +28,13 @@ the whole log on the loop would not gain much more, since the packets and the th
 ## Fewer entries
 
 So the way to save is to log less often. A busy proxy that is alone now sends its commits in every second period, and asks for versions as often as before. In the simulator that halves the entries.
-By arithmetic it adds 1.5 ms to a write on average, and 3 ms at most. Like every hold it is bounded by what the clients can bear, so it is zero for those that wait for each answer. With several proxies, whose
+By arithmetic it adds 1.5 ms to a write on average, and 3 ms at most. A few clients that wait for each answer have no period, and so no gap. With several proxies, whose
 ticks are not in step, the gap is unchanged.
+
+I first bounded the gap by what the clients can bear, as other holds are. But `churn` at 6,000 a second had logged 355 entries a second, so its period was under 3 ms, and was itself that bound. The rule would have done nothing there.
+
+**The gain in a real cluster has not been shown.** Two pairs of `churn` clusters collapsed, at a load average of about 160. In a pair under `fraud --size 0.02 --only add_transfer` at 1,500 writes a second, on that same machine,
+the log's writers ran 11% less often without the bound than with it, and writes' median went from 16.3 to 17.0 ms. There a round took longer than a period anyway.
 
 ## Small folios
 

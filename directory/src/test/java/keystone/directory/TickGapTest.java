@@ -61,7 +61,8 @@ final class TickGapTest {
     cluster.simulation.setMaxTurnNanos(10_000);
     ProxySession session = cluster.startProxy("busy", () -> Long.MAX_VALUE);
     SimProcess process = cluster.process("busy");
-    process.imagineCrowd(MILLISECONDS.toNanos(100));
+    // It can bear little more than one period.
+    process.imagineCrowd(MILLISECONDS.toNanos(8));
     askForASecond(session);
     List<CommitOutcome> outcomes = new ArrayList<>();
 

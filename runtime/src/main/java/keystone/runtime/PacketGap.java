@@ -46,9 +46,4 @@ public final class PacketGap {
         Math.sqrt(usualTripNanos * Pacer.MAX_PERIOD_NANOS * sharedPackets / SHARED_PACKETS_AT_PAR);
     return pacer.gapAfter(lastNanos, (long) Math.max(forWakeUps, forPackets));
   }
-
-  /** The earliest time for what should be so many periods apart, as far as clients can bear it. */
-  public long afterPeriods(long lastNanos, int periods) {
-    return pacer.gapAfter(lastNanos, periods * pacer.periodNanos());
-  }
 }

@@ -58,9 +58,6 @@ public final class ProxySession {
   private static final TickLane.Pace WORK =
       new TickLane.Pace(MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
 
-  /** An entry costs the members several times what a version does: journal/directory-cost.md. */
-  private static final int PERIODS_PER_ENTRY = 2;
-
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
   private final Loop loop;
@@ -245,10 +242,13 @@ public final class ProxySession {
     return gap.after(lastNanos, 2 * proxies, 2 * proxies);
   }
 
-  /** Several proxies would fill each other's gaps, so that waiting would save no entry. */
+  /**
+   * An entry costs the members several times what a version does, so work leaves in every second
+   * period (journal/directory-cost.md). Several proxies would fill each other's gaps.
+   */
   private long workAllowedAfter(long lastNanos) {
     return proxies == 1
-        ? gap.afterPeriods(lastNanos, PERIODS_PER_ENTRY)
+        ? loop.pacer().periodAfter(loop.pacer().periodAfter(lastNanos))
         : tickAllowedAfter(lastNanos);
   }
 
