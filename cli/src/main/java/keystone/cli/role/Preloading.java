@@ -27,6 +27,10 @@ import jdk.internal.reflect.ConstantPool;
 final class Preloading {
   private static final String SUFFIX = ".class";
 
+  /** They would bring in hundreds of Lucene's classes, which few databases need. */
+  private static final List<String> ON_DEMAND =
+      List.of("keystone.model.search.", "keystone.query.fulltext.");
+
   private Preloading() {}
 
   /** Each module is named by any one of its classes. */
@@ -81,6 +85,7 @@ final class Preloading {
           .map(file -> root.relativize(file).toString())
           .filter(file -> file.endsWith(SUFFIX))
           .map(file -> file.substring(0, file.length() - SUFFIX.length()).replace('/', '.'))
+          .filter(name -> ON_DEMAND.stream().noneMatch(name::startsWith))
           .toList();
     }
   }
