@@ -60,7 +60,11 @@ final class DictionaryBuilder {
     BloomFilter filter = new BloomFilter(terms.size(), FILTER_BITS_PER_TERM);
     int[] order = terms.sort();
     int[] found = new int[rows];
-    ByteWriter listed = new ByteWriter();
+    ByteWriter sharedCounts = new ByteWriter();
+    ByteWriter restEnds = new ByteWriter();
+    ByteWriter rests = new ByteWriter();
+    ByteWriter sizes = new ByteWriter();
+    List<ByteWriter> columns = List.of(sharedCounts, restEnds, rests, sizes);
     ByteWriter postings = new ByteWriter();
     BytesRef previous = new BytesRef();
     for (int first = 0, next = 0; next < terms.size(); next++) {
@@ -75,20 +79,23 @@ final class DictionaryBuilder {
                   term.bytes,
                   term.offset,
                   term.offset + term.length);
-      listed.writeByte(shared);
-      listed.writeByte(term.length - shared);
-      listed.writeRaw(term.bytes, term.offset + shared, term.length - shared);
-      listed.writeVarInt(writePostings(order[next], found, postings));
+      sharedCounts.writeByte(shared);
+      rests.writeRaw(term.bytes, term.offset + shared, term.length - shared);
+      restEnds.writeByte(rests.size());
+      restEnds.writeByte(rests.size() >> Byte.SIZE);
+      sizes.writeVarInt(writePostings(order[next], found, postings));
       filter.add(TermDictionary.hashOf(term.bytes, term.offset, term.length));
       terms.get(order[next], previous);
-      if (listed.size() + postings.size() >= pageBytes || next == terms.size() - 1) {
+      if (Integer.BYTES * sharedCounts.size() + rests.size() + postings.size()
+              >= Math.min(pageBytes, Short.MAX_VALUE)
+          || next == terms.size() - 1) {
         ByteWriter page = new ByteWriter();
-        page.writeBytes(listed.toArray());
+        columns.forEach(column -> page.writeBytes(column.toArray()));
         page.writeRaw(postings.array(), 0, postings.size());
         pages.add(
             new TermDictionary.PageRef(
                 store.append(page), page.size(), copyOf(order[first]), copyOf(order[next])));
-        listed.truncate(0);
+        columns.forEach(column -> column.truncate(0));
         postings.truncate(0);
         first = next + 1;
       }

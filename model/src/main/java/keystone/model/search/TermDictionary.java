@@ -12,15 +12,17 @@ import keystone.model.io.ByteWriter;
  *
  * <pre>
  * dictionary = pageCount (offset size firstTerm lastTerm)* filter
- * page       = termsBytes term* postings*
- * term       = sharedWithPrevious:byte restLength:byte rest postingsBytes
+ * page       = (size sharedWithPrevious:byte*) (size restEnd:short*) (size rest*)
+ *              (size postingsBytes*) postings*
  * postings   = a bit for each row of the run, or if that is shorter the gaps between numbers
  * </pre>
+ *
+ * A page has a column for each part of its terms, so that passing over one reads a single byte.
  */
 final class TermDictionary {
   static final int MAX_TERM_BYTES = 255;
 
-  /** Testing so many terms costs about as much as testing a packed row. */
+  /** Searching so many bytes of a page costs about as much as testing a packed row. */
   private static final int BYTES_PER_ROW_OF_WORK = 4;
 
   private final List<PageRef> pages;
@@ -67,53 +69,67 @@ final class TermDictionary {
   boolean mark(TermSet terms, long[] rows, Postings.PageSource source, LongConsumer work) {
     return (terms instanceof TermSet.Exact(byte[] term)
             && !filter.mayContain(hashOf(term, 0, term.length)))
-        || markBetween(0, pages.size(), terms, rows, source, work) == 0;
+        || markBetween(0, pages.size(), terms, terms.cursor(), rows, source, work) == 0;
   }
 
   /** Returns how many pages were not at hand. */
   private int markBetween(
-      int from, int to, TermSet terms, long[] rows, Postings.PageSource source, LongConsumer work) {
+      int from,
+      int to,
+      TermSet terms,
+      TermSet.Cursor cursor,
+      long[] rows,
+      Postings.PageSource source,
+      LongConsumer work) {
     if (from == to || !terms.mayOverlap(pages.get(from).first, pages.get(to - 1).last)) {
       return 0;
     }
     if (to - from > 1) {
       int middle = (from + to) / 2;
-      return markBetween(from, middle, terms, rows, source, work)
-          + markBetween(middle, to, terms, rows, source, work);
+      return markBetween(from, middle, terms, cursor, rows, source, work)
+          + markBetween(middle, to, terms, cursor, rows, source, work);
     }
     ByteReader page = source.page(pages.get(from).offset, pages.get(from).sizeBytes);
     if (page == null) {
       return 1;
     }
     work.accept(page.remaining() / BYTES_PER_ROW_OF_WORK);
-    markIn(page, terms, rows);
+    markIn(page, cursor, rows);
     return 0;
   }
 
-  private void markIn(ByteReader page, TermSet terms, long[] rows) {
+  private void markIn(ByteReader page, TermSet.Cursor terms, long[] rows) {
+    byte[] bytes = page.array();
+    int count = page.readVarInt();
+    int sharedAt = page.skip(count);
+    int endsAt = page.skip(page.readVarInt());
+    int restsAt = page.skip(page.readVarInt());
+    int sizesBytes = page.readVarInt();
+    int postingsAt = page.position() + sizesBytes;
     byte[] term = new byte[MAX_TERM_BYTES];
-    int termsBytes = page.readVarInt();
-    int termsEnd = page.position() + termsBytes;
-    int postingsAt = termsEnd;
-    int ruledOutAt = TermSet.MATCH;
-    TermSet.Cursor cursor = terms.cursor();
-    while (page.position() < termsEnd) {
-      int shared = page.readByte();
-      int restLength = page.readByte();
-      int restAt = page.skip(restLength);
-      int postingsBytes = page.readVarInt();
-      if (ruledOutAt == TermSet.MATCH || shared < ruledOutAt) {
-        System.arraycopy(page.array(), restAt, term, shared, restLength);
-        ruledOutAt = cursor.match(term, shared, shared + restLength);
-        if (ruledOutAt == TermSet.MATCH) {
-          markPostings(new ByteReader(page.array(), postingsAt, postingsBytes), rows);
-          if (terms instanceof TermSet.Exact) {
-            return;
-          }
+    for (int at = 0, sized = 0; at < count; ) {
+      int shared = Byte.toUnsignedInt(bytes[sharedAt + at]);
+      int start = at == 0 ? 0 : shortAt(bytes, endsAt + 2 * (at - 1));
+      int length = shortAt(bytes, endsAt + 2 * at) - start;
+      System.arraycopy(bytes, restsAt + start, term, shared, length);
+      int ruledOutAt = terms.match(term, shared, shared + length);
+      for (; ruledOutAt == TermSet.MATCH && sized <= at; sized++) {
+        int postingsBytes = page.readVarInt();
+        if (sized == at) {
+          markPostings(new ByteReader(bytes, postingsAt, postingsBytes), rows);
         }
+        postingsAt += postingsBytes;
       }
-      postingsAt += postingsBytes;
+      do {
+        at++;
+      } while (ruledOutAt != TermSet.MATCH
+          && at < count
+          && Byte.toUnsignedInt(bytes[sharedAt + at]) >= ruledOutAt);
     }
+  }
+
+  private static int shortAt(byte[] bytes, int at) {
+    return Byte.toUnsignedInt(bytes[at]) | Byte.toUnsignedInt(bytes[at + 1]) << Byte.SIZE;
   }
 
   private void markPostings(ByteReader postings, long[] rows) {
