@@ -36,11 +36,11 @@ final class Scans implements Closeable {
 
   private void repeat(BoltClient client) {
     try {
-      while (!closed) {
+      do {
         long startNanos = System.nanoTime();
         client.run(SCAN);
         outcomes.add(String.format(Locale.ROOT, "%.1f s", (System.nanoTime() - startNanos) / 1e9));
-      }
+      } while (!closed);
     } catch (IOException e) {
       outcomes.add(String.valueOf(e.getMessage()));
     }
