@@ -70,6 +70,20 @@ final class MoveTest {
     ledger.checkAll();
   }
 
+  @Test
+  void itAlsoWaitsOutAnOutageOfTheBucket() {
+    ledger.write(60);
+    cluster.runFor(2_000);
+    cluster.machines.forEach(machine -> machine.blobsReachable = false);
+    cluster.admin(new AdminCommand.Move(0, first.name, spare.name));
+    cluster.runFor(60_000);
+    assertThat(cluster.primaryOf(0)).isEqualTo(first);
+    cluster.machines.forEach(machine -> machine.blobsReachable = true);
+    cluster.runFor(5_000);
+    assertThat(holds(spare)).isTrue();
+    ledger.checkAll();
+  }
+
   /** Kafka KIP-903: a late request admitted a replica whose disk had since been wiped. */
   @Test
   void aJoinerThatLosesItsDiskMidwayIsNotAdmittedEmpty() {

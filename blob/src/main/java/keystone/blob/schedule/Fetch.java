@@ -177,6 +177,7 @@ final class Fetch extends Transfer {
   }
 
   private void deliver(byte[] bytes) {
+    reads.noteAnswer();
     end(true);
     for (Waiter waiter : waiters) {
       int from = (int) (waiter.offset - offset);
@@ -192,7 +193,12 @@ final class Fetch extends Transfer {
       reads.onMissing.accept(name);
     }
     long patienceNanos = lane.priority.isAwaited() ? QUERY_PATIENCE_NANOS : OTHER_PATIENCE_NANOS;
-    if (failure.retryable() && reads.dispatcher.nowNanos() - startedNanos < patienceNanos) {
+    boolean isOutage =
+        failure.retryable() && reads.noteFailure(QUERY_PATIENCE_NANOS) >= QUERY_PATIENCE_NANOS;
+    if (isOutage && lane.priority.isAwaited()) {
+      // Its client's connection is needed for cached data, and another replica may have this.
+      fail(new BlobException(Kind.UNAVAILABLE, String.valueOf(failure.getMessage()), failure));
+    } else if (failure.retryable() && reads.dispatcher.nowNanos() - startedNanos < patienceNanos) {
       reads.counts.retries.increment();
       long delayNanos = reads.dispatcher.loop.random().nextLong(backoffNanos / 2, backoffNanos);
       backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);

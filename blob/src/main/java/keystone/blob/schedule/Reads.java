@@ -22,6 +22,9 @@ final class Reads {
   final Hedging hedging = new Hedging();
   private final Map<String, List<Fetch>> byObject = new LinkedHashMap<>();
   private boolean checking;
+  private boolean failing;
+  private long failingSinceNanos;
+  private long failedAtNanos;
 
   Reads(BlobStore store, Dispatcher dispatcher, BlobCounts counts) {
     this.store = store;
@@ -48,6 +51,20 @@ final class Reads {
     if (fetches != null && fetches.remove(fetch) && fetches.isEmpty()) {
       byObject.remove(fetch.name);
     }
+  }
+
+  void noteAnswer() {
+    failing = false;
+  }
+
+  /** Returns for how long every attempt has failed, with no gap between them as long as this. */
+  long noteFailure(long gapNanos) {
+    long nowNanos = dispatcher.nowNanos();
+    failingSinceNanos =
+        failing && nowNanos - failedAtNanos < gapNanos ? failingSinceNanos : nowNanos;
+    failing = true;
+    failedAtNanos = nowNanos;
+    return nowNanos - failingSinceNanos;
   }
 
   /** One timer serves all reads, and stops when there are none. */

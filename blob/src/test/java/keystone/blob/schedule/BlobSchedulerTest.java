@@ -87,7 +87,10 @@ class BlobSchedulerTest {
     simulation.runFor(Duration.ofMillis(120));
     assertThat(failureNow(hurried)).isEqualTo(Kind.TIMED_OUT);
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(failureNow(query)).isEqualTo(Kind.THROTTLED);
+    assertThat(failureNow(query)).isEqualTo(Kind.UNAVAILABLE);
+    CompletableFuture<byte[]> later = scheduler.get("d", 0, PAGE, QUERY);
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(failureNow(later)).as("once the outage is known").isEqualTo(Kind.UNAVAILABLE);
     assertThat(link.gets).isLessThan(40);
     link.failure = null;
     simulation.runFor(Duration.ofSeconds(2));

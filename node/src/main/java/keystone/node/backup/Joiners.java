@@ -2,7 +2,9 @@ package keystone.node.backup;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -35,7 +37,9 @@ public final class Joiners {
 
   private final NodeParts node;
   private final IntConsumer leaveOffice;
+  private final BooleanSupplier bucketOutOfReach;
   private final Int2ObjectMap<Attempt> attempts = new Int2ObjectOpenHashMap<>();
+  private final BitSet toLead = new BitSet();
   private long[] seenEpochs = {};
 
   /** The latest offer for a partition, kept while its join may go on. */
@@ -60,7 +64,8 @@ public final class Joiners {
   /**
    * @param leaveOffice is told of a partition in which another primary has shown a later epoch
    */
-  public Joiners(NodeParts node, IntConsumer leaveOffice) {
+  public Joiners(NodeParts node, IntConsumer leaveOffice, BooleanSupplier bucketOutOfReach) {
+    this.bucketOutOfReach = bucketOutOfReach;
     this.node = node;
     this.leaveOffice = leaveOffice;
   }
@@ -135,6 +140,7 @@ public final class Joiners {
       seenEpochs = new long[node.replicas().count()];
     }
     seenEpochs[placement.partition()] = placement.epoch();
+    toLead.set(placement.partition(), placement.targets().getFirst() == self);
     Attempt attempt = attempts.get(placement.partition());
     if (attempt == null || attempt.offer.epoch() >= placement.epoch()) {
       return;
@@ -168,7 +174,12 @@ public final class Joiners {
     }
     if (!attempt.warmingStarted) {
       attempt.warmingStarted = true;
-      awaitWarmth(attempt, new WarmthWait(node, node.replicas().get(partition)));
+      awaitWarmth(
+          attempt,
+          new WarmthWait(
+              node,
+              node.replicas().get(partition),
+              () -> toLead.get(partition) && bucketOutOfReach.getAsBoolean()));
     }
     return !attempt.warm;
   }

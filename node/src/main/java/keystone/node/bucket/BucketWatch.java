@@ -92,6 +92,11 @@ public final class BucketWatch {
     return parts != null && parts.lease.isHeld();
   }
 
+  /** Whether the store has not answered for longer than a busy one takes. */
+  public boolean isOutOfReach() {
+    return parts != null && parts.lease.overdueNanos() > terms.maxPauseNanos();
+  }
+
   /** What the directory last heard of must stay, since others go by it if this node fails (B2). */
   public boolean permitsDeletes() {
     return permitsWrites() && agent.silenceNanos() < terms.durationNanos();

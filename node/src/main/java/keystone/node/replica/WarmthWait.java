@@ -2,6 +2,8 @@ package keystone.node.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.function.BooleanSupplier;
+
 /** A copy's wait for its caches to fill, before it takes over a partition's reads (P8). */
 public final class WarmthWait {
   private static final long LEAST_NANOS = SECONDS.toNanos(6);
@@ -11,23 +13,35 @@ public final class WarmthWait {
    */
   private static final double BYTES_PER_SECOND = 1 << 20;
 
+  /** A node whose own way to the bucket is broken must not hold moves up for ever. */
+  private static final int WAITS_IN_AN_OUTAGE = 50;
+
   private final NodeParts node;
   private final Replica replica;
-  private final long startNanos;
+  private final BooleanSupplier outOfReach;
+  private final long firstNanos;
   private final long mostNanos;
+  private long startNanos;
 
-  /** Begins now. The replica has a copy. */
-  public WarmthWait(NodeParts node, Replica replica) {
+  /** Begins now, and again while the bucket is out of reach. The replica has a copy. */
+  public WarmthWait(NodeParts node, Replica replica, BooleanSupplier outOfReach) {
+    this.outOfReach = outOfReach;
     this.node = node;
     this.replica = replica;
     double seconds = replica.heldCopy().data().manifest().sizeBytes() / BYTES_PER_SECOND;
     startNanos = node.loop().nowNanos();
+    firstNanos = startNanos;
     mostNanos = LEAST_NANOS + (long) (seconds * SECONDS.toNanos(1));
   }
 
   /** Whether the copy is warm, or has had all the time that it gets. */
   public boolean isOver() {
-    long waitedNanos = node.loop().nowNanos() - startNanos;
+    long nowNanos = node.loop().nowNanos();
+    if (outOfReach.getAsBoolean() && nowNanos - firstNanos < WAITS_IN_AN_OUTAGE * LEAST_NANOS) {
+      startNanos = nowNanos;
+      return false;
+    }
+    long waitedNanos = nowNanos - startNanos;
     return waitedNanos >= mostNanos || isWarmEnough(node, replica, waitedNanos);
   }
 

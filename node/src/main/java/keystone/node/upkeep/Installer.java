@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
@@ -25,6 +26,7 @@ public final class Installer {
   private final Primaries primaries;
   private final Garbage garbage;
   private final FlushHorizon horizon;
+  private final BooleanSupplier bucketOutOfReach;
   private final long maxWarmingNanos;
   private final Int2ObjectMap<Warming> warming = new Int2ObjectOpenHashMap<>();
 
@@ -41,7 +43,13 @@ public final class Installer {
     }
   }
 
-  public Installer(NodeParts node, Primaries primaries, Garbage garbage, FlushHorizon horizon) {
+  public Installer(
+      NodeParts node,
+      Primaries primaries,
+      Garbage garbage,
+      FlushHorizon horizon,
+      BooleanSupplier bucketOutOfReach) {
+    this.bucketOutOfReach = bucketOutOfReach;
     this.horizon = horizon;
     this.node = node;
     this.primaries = primaries;
@@ -100,10 +108,12 @@ public final class Installer {
     // What a flush leaves of a swapped copy comes back to the heap, so such copies take turns.
     Room room = node.pressure().room();
     boolean awaitsRoom = replica.isSwapped() && room.isFull() && room.swapping();
-    boolean ready =
+    // A primary deletes the old objects only once it has switched, so it can go on reading them.
+    boolean awaitsBucket = primary != null && bucketOutOfReach.getAsBoolean();
+    boolean due =
         (started.done && !awaitsRoom)
-            || node.pressure().isNearlyOutOfRoom()
             || node.loop().nowNanos() - started.startNanos > maxWarmingNanos;
+    boolean ready = (due && !awaitsBucket) || node.pressure().isNearlyOutOfRoom();
     if (!ready || (primary != null && primary.joinerNeeds(started.manifest.index()))) {
       return;
     }

@@ -3,6 +3,7 @@ package keystone.node.upkeep;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
@@ -21,6 +22,7 @@ public final class LeadOffers {
 
   private final NodeParts node;
   private final NodeAgent agent;
+  private final BooleanSupplier bucketOutOfReach;
   private Map<Integer, Offer> offers = Map.of();
   private List<Placement> reviewedPlacements = List.of();
   private List<Replica> reviewedCopies = List.of();
@@ -34,7 +36,8 @@ public final class LeadOffers {
     }
   }
 
-  public LeadOffers(NodeParts node, NodeAgent agent) {
+  public LeadOffers(NodeParts node, NodeAgent agent, BooleanSupplier bucketOutOfReach) {
+    this.bucketOutOfReach = bucketOutOfReach;
     this.node = node;
     this.agent = agent;
   }
@@ -53,7 +56,7 @@ public final class LeadOffers {
       Placement placement = agent.image().placement(replica.partition());
       if (replica.copy() != null && isNextToLead(placement)) {
         Offer offer = offers.get(replica.partition());
-        offer = offer == null ? new Offer(new WarmthWait(node, replica)) : offer;
+        offer = offer == null ? new Offer(new WarmthWait(node, replica, bucketOutOfReach)) : offer;
         standing.put(replica.partition(), offer);
         if (!warming && offer.wait.isOver() && offer.warmTicks++ % REPEAT_TICKS == 0) {
           agent.send(new PartitionRequest.OfferToLead(placement.partition(), placement.epoch()));
