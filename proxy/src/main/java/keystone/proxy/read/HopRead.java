@@ -50,6 +50,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private int postponed;
   private boolean closed;
 
+  /** Each of its tries may then ask several nodes, and so adds more to an overload. */
+  private boolean hedged;
+
   /** Whether each chunk is handed over as it comes. Otherwise one wake-up takes them all. */
   private boolean streams;
 
@@ -360,7 +363,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       return true;
     }
     boolean old = nowNanos - view.lifeline.startNanos() >= OverloadWaits.OLD_NANOS;
-    if ((waitBeganNanos == null || old) && router.overloadWaits().admit(nowNanos)) {
+    if ((waitBeganNanos == null || old || !hedged) && router.overloadWaits().admit(nowNanos)) {
       waitBeganNanos = nowNanos;
       return true;
     }
@@ -375,6 +378,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       @Nullable Part parent,
       long patienceNanos) {
     long nowNanos = router.nowNanos();
+    hedged |= parent != null;
     for (Share share : shares) {
       byte[] start = share.targets[0] == firstTarget ? within : Part.FROM_THE_START;
       Part part = new Part(this, share, start, failedNodes, parent, patienceNanos);

@@ -12,7 +12,10 @@ import java.util.Queue;
  * asking again would only add to it.
  */
 final class OverloadWaits {
-  /** How long a read goes on asking. Then a young one is shed. */
+  /**
+   * How long a read goes on asking. Then it needs a new place, and a young one that was hedged is
+   * shed.
+   */
   static final long WAIT_NANOS = MILLISECONDS.toNanos(700);
 
   /**

@@ -3,8 +3,6 @@ package keystone.proxy.read;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +47,6 @@ import keystone.wire.directory.Placement;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.Slowness;
 import keystone.wire.storage.ReadReply;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Of the replicas' pending transactions, those at multiples of 10 have committed. */
@@ -346,18 +343,13 @@ class ReadRouterTest {
     assertThat(cluster.readAndCheck(30)).isGreaterThan(Duration.ofSeconds(3));
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
   @Test
-  @Tag("known-issue")
   void aYoungReadWaitsForABurstOfASecond() {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();
     shedFor(cluster, 1_000);
-    Throwable failure = catchThrowable(() -> cluster.readAndCheck(30));
-    if (failure != null) {
-      assertThat(failure).hasMessageContaining("answer in time");
-      abort("Known issue: a young read is refused once a node has shed it for 0.7 s");
-    }
+
+    assertThat(cluster.readAndCheck(30)).isBetween(Duration.ofMillis(900), Duration.ofSeconds(2));
   }
 
   @Test
