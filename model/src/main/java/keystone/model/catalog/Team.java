@@ -53,6 +53,11 @@ public record Team(
     return id == 0 ? 0 : id << SHARE_BITS | share;
   }
 
+  /** That of its long reads, which nodes queue apart from its others, with the least share. */
+  public int longReadBadge() {
+    return 1 << 30 | id << SHARE_BITS | 1;
+  }
+
   public static int shareOf(int badge) {
     return badge == 0 ? DEFAULT_SHARE : Math.max(1, badge & ((1 << SHARE_BITS) - 1));
   }

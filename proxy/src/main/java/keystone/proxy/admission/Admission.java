@@ -32,6 +32,11 @@ public final class Admission {
    */
   private static final int GUARANTEED_PLACES = 2;
 
+  /** In an overload, more of one team's would not get a place in time, and are refused at once. */
+  private static final int PLACES_PER_WAITER = 4;
+
+  private static final int LEAST_WAITERS = 32;
+
   /** The work that a team of the default share is admitted before the other teams that wait. */
   private static final double QUANTUM_NANOS = 1e6;
 
@@ -48,6 +53,7 @@ public final class Admission {
   private final Sweeper sweeper;
   private final RefusalBackoff backoff;
   private final ConcurrencyLimit concurrency;
+  private ConcurrencyLimit.Sample sample = new ConcurrencyLimit.Sample();
 
   /** It stands while not even a team that has no queue gets a place at once. */
   private final OverloadDetector common;
@@ -68,11 +74,10 @@ public final class Admission {
     this.loop = loop;
     this.ledger = ledger;
     this.maxRunning = maxRunning;
-    this.concurrency = new ConcurrencyLimit(maxRunning);
+    this.concurrency = ledger.addLoop(maxRunning);
     this.backoff = new RefusalBackoff(loop.nowNanos());
     this.common = new OverloadDetector(loop.nowNanos());
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
-    ledger.addLoop();
   }
 
   /** Starts to meter a transaction of the calling fiber. */
@@ -83,7 +88,8 @@ public final class Admission {
       team = new Team(ledger.account(teamName));
       teams.put(teamName, team);
     }
-    TransactionMeter meter = new TransactionMeter(loop, ledger, team, lifeline);
+    TransactionMeter meter =
+        new TransactionMeter(loop, ledger, concurrency.longReads(), team, lifeline);
     lifeline.setMeter(meter);
     return meter;
   }
@@ -111,7 +117,7 @@ public final class Admission {
 
   private boolean sweep() {
     long nowNanos = loop.nowNanos();
-    concurrency.noteQueue(queue.isEmpty());
+    sample.noteQueue(queue.isEmpty());
     reviewConcurrency();
     queue.shedOverdue(
         nowNanos,
@@ -125,9 +131,14 @@ public final class Admission {
   }
 
   private void reviewConcurrency() {
-    int before = concurrency.limit();
-    concurrency.advance(loop.epochMillis());
-    while (concurrency.limit() > before && admitNext()) {}
+    concurrency.report(sample, loop.epochMillis());
+    sample = new ConcurrencyLimit.Sample();
+    fillPlaces();
+  }
+
+  /** Places that another loop has added go to those who wait, not to the next to arrive. */
+  private void fillPlaces() {
+    while (running < concurrency.limit() && admitNext()) {}
   }
 
   private boolean admitNext() {
@@ -179,7 +190,7 @@ public final class Admission {
     }
 
     void noteStep(long waitedNanos) {
-      if (concurrency.noteStep(waitedNanos, running)) {
+      if (concurrency.noteStep(sample, waitedNanos, running, loop::epochMillis)) {
         reviewConcurrency();
       }
     }
@@ -202,12 +213,19 @@ public final class Admission {
      * Waits for a place for new work, and returns how long that took, or throws a retryable error.
      */
     long enter(Lifeline lifeline) {
+      fillPlaces();
       if (hasRoom()) {
         crowded = false;
         reenter();
         return 0;
       }
-      Waiter waiter = new Waiter(this, lifeline, loop.nowNanos());
+      long nowNanos = loop.nowNanos();
+      if (flow.size() > Math.max(LEAST_WAITERS, concurrency.limit() / PLACES_PER_WAITER)
+          && isOverloaded(nowNanos)) {
+        noteRefusal(nowNanos);
+        throw refusal();
+      }
+      Waiter waiter = new Waiter(this, lifeline, nowNanos);
       FairQueue<Waiter>.Ticket ticket = enqueue(waiter);
       try {
         lifeline.awaitCluster(() -> waiter.admitted || waiter.refused, "the proxy to have room");
@@ -281,7 +299,7 @@ public final class Admission {
     private void noteRefusal(long nowNanos) {
       account.refusals.increment();
       own.refused(nowNanos);
-      concurrency.noteRefusal();
+      sample.noteRefusal();
       if (crowded && common.isOverload(nowNanos)) {
         common.refused(nowNanos);
       }

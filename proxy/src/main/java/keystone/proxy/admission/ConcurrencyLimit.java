@@ -1,9 +1,12 @@
 package keystone.proxy.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.function.LongSupplier;
 
 /**
- * How many statements one loop runs at once.
+ * How many statements each loop of a proxy runs at once. Thread-safe.
  *
  * <p>A statement counts while it waits for hops, so the right number depends on the network and the
  * nodes. It is the number at which waits would be a few times the least that they have lately been,
@@ -18,7 +21,7 @@ final class ConcurrencyLimit {
   private static final int LEAST = 8;
 
   /** Any shorter mean wait counts as this, since a few times as long is still on time. */
-  private static final double SHORT_NANOS = 12e6;
+  static final double SHORT_NANOS = 12e6;
 
   private static final double WAIT_PER_LEAST = 2.5;
 
@@ -36,7 +39,7 @@ final class ConcurrencyLimit {
 
   private static final int LEAST_STEPS = 32;
   private static final int LEAST_ROUNDS_A_CYCLE = 8;
-  private static final long LEAST_CYCLE_MILLIS = 1_024;
+  static final long LEAST_CYCLE_MILLIS = 1_024;
 
   /** What a round is for. It lasts about as long as a wait. */
   private enum Round {
@@ -47,113 +50,150 @@ final class ConcurrencyLimit {
   }
 
   private final int most;
+  private final LongReadPace longReads = new LongReadPace();
+  private volatile int current;
   private double limit;
   private double leastWaitNanos = Double.POSITIVE_INFINITY;
   private double lastWaitNanos;
   private double cut = FIRST_CUT;
-  private Round round = Round.USUAL;
-  private long roundMillis = roundMillisFor(0);
+  private volatile Round round = Round.USUAL;
+  private volatile long roundMillis = roundMillisFor(0);
   private long roundStartMillis;
+  private volatile long probeStartMillis;
   private boolean queueStands;
 
   // Of the current round.
-  private int steps;
-  private long waitedNanos;
-  private long places;
-  private boolean emptied;
-  private boolean queued;
-  private boolean refused;
+  private Sample sample = new Sample();
+
+  /** What one loop, or all, have seen in some time. Not thread-safe. */
+  static final class Sample {
+    private int steps;
+    private long waitedNanos;
+    private long places;
+    private boolean emptied;
+    private boolean queued;
+    private boolean refused;
+
+    void noteRefusal() {
+      refused = true;
+    }
+
+    /** Call it, and report, every few milliseconds while statements queue or a probe runs. */
+    void noteQueue(boolean isEmpty) {
+      queued = true;
+      emptied = emptied || isEmpty;
+    }
+
+    private void add(Sample other) {
+      steps += other.steps;
+      waitedNanos += other.waitedNanos;
+      places += other.places;
+      emptied |= other.emptied;
+      queued |= other.queued;
+      refused |= other.refused;
+    }
+  }
 
   ConcurrencyLimit(int most) {
     this.most = most;
     this.limit = Math.min(most, FIRST);
+    current = (int) limit;
   }
 
   int limit() {
-    return isProbing() ? Math.ceilDiv((int) limit, PLACES_PER_PROBED) : (int) limit;
+    return current;
+  }
+
+  LongReadPace longReads() {
+    return longReads;
   }
 
   boolean isProbing() {
     return round == Round.DRAIN || round == Round.MEASURE;
   }
 
-  void noteRefusal() {
-    refused = true;
-  }
-
-  /** Call it, and {@link #advance}, every few milliseconds while statements queue or it probes. */
-  void noteQueue(boolean isEmpty) {
-    queued = true;
-    emptied = emptied || isEmpty;
-  }
-
   /**
    * Takes how long a statement, with its commit, waited for others once it was running, and how
-   * many others run. Returns whether it is time to {@link #advance}.
+   * many others run. Returns whether it is time to {@link #report}.
    */
-  boolean noteStep(long nanos, int running) {
+  boolean noteStep(Sample own, long nanos, int running, LongSupplier epochMillis) {
+    if (isProbing() && epochMillis.getAsLong() - NANOSECONDS.toMillis(nanos) < probeStartMillis) {
+      // It met the crowd, and a probe has few others to outweigh it.
+      return false;
+    }
     // One very long statement says nothing of the others.
-    waitedNanos += Math.clamp(nanos, 1, MILLISECONDS.toNanos(cycleMillis()));
-    places += Math.min(running + 1, limit());
-    return ++steps % LEAST_STEPS == 0;
+    own.waitedNanos += Math.clamp(nanos, 1, MILLISECONDS.toNanos(cycleMillis()));
+    own.places += Math.min(running + 1, limit());
+    return ++own.steps >= LEAST_STEPS;
   }
 
-  void advance(long epochMillis) {
+  synchronized void report(Sample own, long epochMillis) {
+    sample.add(own);
     boolean probes =
         round == Round.USUAL
             && queueStands
             && lastWaitNanos > SHORT_NANOS
             && epochMillis / cycleMillis() != roundStartMillis / cycleMillis();
+    // Waits that have become far shorter must not sit out the long rounds of a probe.
+    long millis =
+        sample.steps < LEAST_STEPS
+            ? roundMillis
+            : Math.min(roundMillis, 2 * roundMillisFor(sample.waitedNanos / sample.steps));
     boolean ended =
-        epochMillis / roundMillis != roundStartMillis / roundMillis
-            && (steps >= LEAST_STEPS || round != Round.USUAL);
+        epochMillis / millis != roundStartMillis / millis
+            && (sample.steps >= LEAST_STEPS || round != Round.USUAL);
     if (ended) {
-      endRound();
+      endRound(epochMillis);
     }
     if (probes) {
+      probeStartMillis = epochMillis;
       round = Round.DRAIN;
     }
     if (ended || probes) {
       roundStartMillis = epochMillis;
-      steps = 0;
-      waitedNanos = 0;
-      places = 0;
-      emptied = false;
-      queued = false;
-      refused = false;
+      sample = new Sample();
+      current = isProbing() ? Math.ceilDiv((int) limit, PLACES_PER_PROBED) : (int) limit;
     }
   }
 
-  private void endRound() {
-    double waitNanos = steps == 0 ? lastWaitNanos : (double) waitedNanos / steps;
+  private void endRound(long epochMillis) {
+    double waitNanos =
+        sample.steps == 0 ? lastWaitNanos : (double) sample.waitedNanos / sample.steps;
     round =
         switch (round) {
           case USUAL -> {
             review(waitNanos);
+            longReads.review(waitNanos, sample.steps, queueStands, roundStartMillis, epochMillis);
             yield Round.USUAL;
           }
           case DRAIN -> Round.MEASURE;
           case MEASURE -> {
+            // If it has halved the waits, the crowd was their cause, and no more of it is wanted.
+            double rise = 2 * waitNanos > lastWaitNanos ? LEAST_RISE_A_PROBE : 1;
             leastWaitNanos =
-                limit <= LEAST
-                    ? waitNanos
-                    : Math.min(waitNanos, LEAST_RISE_A_PROBE * leastWaitNanos);
+                limit <= LEAST ? waitNanos : Math.min(waitNanos, rise * leastWaitNanos);
             yield Round.REFILL;
           }
           case REFILL -> Round.USUAL;
         };
   }
 
-  /** A stall alone never lowers it, since the queue that a stall leaves must be worked off. */
+  /**
+   * A stall makes a round or two slow, and does not lower it, since the queue that it leaves must
+   * be worked off. Proxies that share the nodes scale their limits alike, so only what is added
+   * evens them out.
+   */
   private void review(double waitNanos) {
-    leastWaitNanos =
-        Math.max(SHORT_NANOS, Math.min(waitNanos, LEAST_RISE_A_ROUND * leastWaitNanos));
+    double rise = sample.refused ? 1 : LEAST_RISE_A_ROUND;
+    leastWaitNanos = Math.max(SHORT_NANOS, Math.min(waitNanos, rise * leastWaitNanos));
     double allowedNanos = WAIT_PER_LEAST * leastWaitNanos;
     cut = waitNanos > allowedNanos && lastWaitNanos > allowedNanos ? FIRST_CUT * cut : FIRST_CUT;
-    double floor = queued && !refused ? limit : Math.max(cut * limit, refused ? LEAST : FIRST);
-    limit = Math.min(most, Math.max(floor, allowedNanos / waitNanos * (double) places / steps));
+    boolean mayBeStall = sample.queued && !sample.refused && cut >= FIRST_CUT * FIRST_CUT;
+    double floor = mayBeStall ? limit : Math.max(cut * limit, sample.refused ? LEAST : FIRST);
+    double fitting = allowedNanos / waitNanos * (double) sample.places / sample.steps;
+    limit = Math.min(most, Math.max(floor, fitting + Math.sqrt(fitting) / 2));
     lastWaitNanos = waitNanos;
-    queueStands = refused || (queued && !emptied);
+    queueStands = sample.refused || (sample.queued && !sample.emptied);
     roundMillis = roundMillisFor((long) waitNanos);
   }
 

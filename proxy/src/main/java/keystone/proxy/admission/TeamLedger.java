@@ -12,8 +12,9 @@ import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Team;
 import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
-/** The accounts of all teams in one proxy, and the {@link Ceiling} over them. Thread-safe. */
+/** The accounts of all teams in one proxy, and the limits over them. Thread-safe. */
 public final class TeamLedger {
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
 
@@ -31,6 +32,7 @@ public final class TeamLedger {
   private final AtomicLong reviewedAtNanos;
   private Ceiling ceiling = new Ceiling(1);
   private int loops;
+  private @Nullable ConcurrencyLimit concurrency;
   private volatile Catalog catalog = Catalog.EMPTY;
   private volatile int proxies = 1;
 
@@ -122,8 +124,11 @@ public final class TeamLedger {
     }
   }
 
-  synchronized void addLoop() {
+  /** Returns the limit that all loops share. */
+  synchronized ConcurrencyLimit addLoop(int maxRunning) {
     ceiling = new Ceiling(++loops);
+    concurrency = concurrency == null ? new ConcurrencyLimit(maxRunning) : concurrency;
+    return concurrency;
   }
 
   synchronized TeamAccount account(String name) {

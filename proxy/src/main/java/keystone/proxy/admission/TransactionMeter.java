@@ -28,8 +28,12 @@ public final class TransactionMeter implements Meter {
   /** The same for each of its bytes, which are also flushed and merged. */
   private static final long BYTE_NANOS = 150;
 
+  /** A read that has caused this much work is no traversal, and yields to those. */
+  private static final long LONG_READ_NANOS = 4 * LATE_NANOS;
+
   private final Loop loop;
   private final TeamLedger ledger;
+  private final LongReadPace longReads;
   private final Admission.Team team;
   private final TeamAccount account;
   private final Lifeline lifeline;
@@ -46,6 +50,9 @@ public final class TransactionMeter implements Meter {
   private long stepSinceNanos;
   private long queuedNanos;
   private long cpuNanosBeforeStep;
+  private long pacedCpuNanos;
+  private boolean onlyReads = true;
+  private boolean yields;
   private boolean stepExcused;
   private boolean holdsOthersUp;
   private boolean closed;
@@ -54,9 +61,15 @@ public final class TransactionMeter implements Meter {
   private boolean running;
   private boolean waitsForRoom;
 
-  TransactionMeter(Loop loop, TeamLedger ledger, Admission.Team team, Lifeline lifeline) {
+  TransactionMeter(
+      Loop loop,
+      TeamLedger ledger,
+      LongReadPace longReads,
+      Admission.Team team,
+      Lifeline lifeline) {
     this.loop = loop;
     this.ledger = ledger;
+    this.longReads = longReads;
     this.team = team;
     this.account = team.account;
     this.lifeline = lifeline;
@@ -78,7 +91,7 @@ public final class TransactionMeter implements Meter {
 
   @Override
   public int badge() {
-    return account.team().badge();
+    return yields ? account.team().longReadBadge() : account.team().badge();
   }
 
   @Override
@@ -117,10 +130,16 @@ public final class TransactionMeter implements Meter {
     continues = true;
   }
 
+  /** From now on it is not slowed for being long, which would make it lose conflicts. */
+  public void noteWriting() {
+    onlyReads = false;
+  }
+
   /** Begins a statement or a commit. New work may have to wait, or be refused as retryable. */
   public void beginStep() {
     stepSinceNanos = loop.nowNanos();
     cpuNanosBeforeStep = cpuNanos;
+    pacedCpuNanos = cpuNanos + LONG_READ_NANOS;
     stepExcused = false;
     queuedNanos = 0;
     if (admitted) {
@@ -137,6 +156,7 @@ public final class TransactionMeter implements Meter {
   }
 
   public void endStep() {
+    yields = false;
     stop();
     if (waitsForRoom) {
       waitsForRoom = false;
@@ -231,6 +251,29 @@ public final class TransactionMeter implements Meter {
         settle(nowNanos);
       }
     }
+    if (onlyReads && cpuNanos > pacedCpuNanos) {
+      yieldToShortStatements();
+    }
+  }
+
+  /** It has the second half of its timeout to itself, so that it still finishes. */
+  private void yieldToShortStatements() {
+    long nanos = cpuNanos - pacedCpuNanos;
+    pacedCpuNanos = cpuNanos;
+    yields = longReads.isActive(loop.epochMillis()) && !lifeline.isPastHalfOfTimeout();
+    stepExcused = stepExcused || yields;
+    long sleepNanos = yields ? longReads.spend(nanos, loop.epochMillis()) : 0;
+    if (sleepNanos > 0) {
+      withoutPlace(() -> lifeline.sleep(sleepNanos));
+    }
+  }
+
+  private void withoutPlace(Runnable wait) {
+    boolean wasRunning = stop();
+    wait.run();
+    if (wasRunning) {
+      start();
+    }
   }
 
   /** Ends the transaction's account. */
@@ -269,11 +312,7 @@ public final class TransactionMeter implements Meter {
     boolean isNew = !admitted && !continues;
     if (!team.debtQueue.tryToPay(nanos, reads, isNew, nowNanos)) {
       stepExcused = true;
-      boolean wasRunning = stop();
-      team.debtQueue.awaitAndPay(lifeline, nanos, reads, isNew);
-      if (wasRunning) {
-        start();
-      }
+      withoutPlace(() -> team.debtQueue.awaitAndPay(lifeline, nanos, reads, isNew));
     }
     paidCpuNanos += nanos;
     paidColdReads += reads;

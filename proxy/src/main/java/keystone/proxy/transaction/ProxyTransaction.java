@@ -217,6 +217,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       boolean autoCommit) {
     audit.beginStatement(redactedText);
     allow(statement.kind());
+    if (statement.kind() != Kind.READ) {
+      attempts.meter.noteWriting();
+    }
     boolean writes = StatementRun.writes(statement);
     TransactionCommit commit = autoCommit && writes ? new TransactionCommit(attempts) : null;
     attempts.beginStatement(autoCommit ? autoCommitMode(statement, commit) : explicitMode());

@@ -84,6 +84,10 @@ public final class Lifeline {
     return (int) Math.max(1, NANOSECONDS.toMillis(leftNanos));
   }
 
+  public boolean isPastHalfOfTimeout() {
+    return loop.nowNanos() - startNanos > timeoutNanos / 2;
+  }
+
   /** The transaction's state, in Neo4j's words. */
   public String status() {
     if (termination != null) {

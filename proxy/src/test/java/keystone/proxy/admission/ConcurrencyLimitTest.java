@@ -3,7 +3,12 @@ package keystone.proxy.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import keystone.proxy.waiting.Lifeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +78,50 @@ final class ConcurrencyLimitTest {
     assertAllAreServed(10);
   }
 
+  /** Both have 700 connections, and the nodes finish ten statements a millisecond. */
+  @Test
+  void aLoopWithRoomForAllItsConnectionsDoesNotCrowdOutAnother() {
+    int[] served = new int[2];
+    tripMillis = () -> 20;
+    IntStream.range(0, 700).forEach(_ -> keepAsking(0, served));
+    lane.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(running).isGreaterThan(600);
+
+    capacityPerMilli = 10;
+    tripMillis = () -> 0;
+    IntStream.range(0, 700).forEach(_ -> keepAsking(1, served));
+    lane.simulation.runFor(Duration.ofSeconds(15));
+    Arrays.fill(served, 0);
+    IntSummaryStatistics atOnce = new IntSummaryStatistics();
+    lane.eachMillisecond(3_000, () -> atOnce.accept(running));
+
+    assertThat(atOnce.getAverage()).isLessThan(380);
+    assertThat(served[0] + served[1]).isGreaterThan(29_000);
+    assertThat(Math.min(served[0], served[1])).isGreaterThan(12_000);
+  }
+
+  private void keepAsking(int loop, int[] served) {
+    int before = served[loop];
+    lane.start(
+        loop,
+        "busy",
+        _ -> {},
+        (_, lifeline) -> {
+          work(lifeline);
+          served[loop]++;
+        },
+        () ->
+            lane.loop.schedule(
+                MILLISECONDS.toNanos(served[loop] > before ? 0 : 20),
+                () -> keepAsking(loop, served)));
+  }
+
+  private void work(Lifeline lifeline) {
+    running++;
+    lifeline.sleep(drawWaitNanos());
+    running--;
+  }
+
   private void assertOverloadSettles(double rate, long p99Millis) {
     offer(rate, 6_000);
     offer(rate, 3_000);
@@ -93,13 +142,7 @@ final class ConcurrencyLimitTest {
         millis,
         () -> {
           for (due += perMilli; due >= 1; due--) {
-            lane.start(
-                "busy",
-                (_, lifeline) -> {
-                  running++;
-                  lifeline.sleep(drawWaitNanos());
-                  running--;
-                });
+            lane.start("busy", (_, lifeline) -> work(lifeline));
           }
         });
   }

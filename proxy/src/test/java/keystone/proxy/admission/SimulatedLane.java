@@ -52,11 +52,12 @@ final class SimulatedLane {
     this(mostPlaces, 1);
   }
 
-  /** Stands for several loops, which get statements in turn. */
+  /** Stands for several proxies of one loop, which get statements in turn. */
   SimulatedLane(int mostPlaces, int loops) {
     admissions =
-        Stream.generate(() -> new Admission(loop, ledger, mostPlaces, () -> {}))
+        Stream.iterate(ledger, _ -> new TeamLedger(loop, this::settings))
             .limit(loops)
+            .map(own -> new Admission(loop, own, mostPlaces, () -> {}))
             .toList();
   }
 
@@ -106,12 +107,20 @@ final class SimulatedLane {
 
   void start(
       String team, Consumer<TransactionMeter> setUp, BiConsumer<TransactionMeter, Lifeline> work) {
+    start(started++ % admissions.size(), team, setUp, work, () -> {});
+  }
+
+  void start(
+      int onLoop,
+      String team,
+      Consumer<TransactionMeter> setUp,
+      BiConsumer<TransactionMeter, Lifeline> work,
+      Runnable ended) {
     Fiber.start(
         loop,
         () -> {
           Lifeline lifeline = watchdog.watch(0, () -> {});
-          TransactionMeter meter =
-              admissions.get(started++ % admissions.size()).open(team, lifeline);
+          TransactionMeter meter = admissions.get(onLoop).open(team, lifeline);
           setUp.accept(meter);
           try {
             meter.beginStep();
@@ -124,6 +133,7 @@ final class SimulatedLane {
           }
           meter.close();
           watchdog.forget(lifeline);
+          ended.run();
         });
   }
 
