@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.runtime.Fiber;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
@@ -31,7 +32,14 @@ public final class IndexJob {
             .mapToLong(SegmentRef::sizeBytes)
             .sum();
     int newest = context.catalog.indexes().stream().mapToInt(Index::id).max().orElse(0);
-    context.paceBy(rows -> pace.spendOnIndex(newest, rows), unindexedBytes / BYTES_PER_ROW);
+    long[] paidNanos = {0};
+    context.paceBy(
+        rows -> {
+          long busyNanos = Fiber.current().busyNanos(context.worker.nowNanos()) - paidNanos[0];
+          paidNanos[0] += busyNanos;
+          pace.spendOnIndex(newest, rows, busyNanos);
+        },
+        unindexedBytes / BYTES_PER_ROW);
     boolean[] advanced = {false};
     ManifestEdit.Amend edit =
         context.amendEach(

@@ -47,7 +47,7 @@ public final class JobContext {
   final Catalog catalog;
   final int partition;
   final JobKind kind;
-  private final Loop worker;
+  final Loop worker;
   private final Partition data;
   private final String namePrefix;
   private final Priority priority;

@@ -13,7 +13,7 @@ import keystone.runtime.Loop;
  * Keeps a node's long jobs behind its queries. An idle node works as fast as it can. On one that is
  * serving reads, the jobs of each kind share a rate, so that no kind holds up another.
  *
- * <p>It paces rows rather than this thread's time, because most of what a row costs is spent
+ * <p>It mainly paces rows rather than this thread's time, because most of what a row costs is spent
  * elsewhere: in the upload, the blob service, the other replicas and the collector. Call it on the
  * worker loop.
  */
@@ -25,11 +25,13 @@ public final class JobPace {
   /** An index build starts on every node at once, in code that may not have been compiled. */
   static final long FIRST_ROWS_PER_SECOND = 250_000;
 
+  /** After so many rows, its rate grows with the square of those that it has done. */
+  private static final double SLOW_ROWS = 1_000_000;
+
   /**
-   * Its rate is then this share of the rows that it has done, so its time grows with their
-   * logarithm.
+   * Beyond {@link #MOST_ROWS_PER_SECOND}, a build takes one part in so many of the worker's time.
    */
-  private static final double GROWTH = 0.25;
+  private static final int BUILD_DUTY = 3;
 
   static final long BUSY_READS_PER_SECOND = 500;
 
@@ -73,27 +75,28 @@ public final class JobPace {
    * Makes the calling fiber wait until these rows of a purge or a large merge have been paid for.
    */
   public void spend(JobKind kind, long rows) {
-    spend(kind, rows, MOST_ROWS_PER_SECOND);
+    pause(kind, nanosFor(rows, MOST_ROWS_PER_SECOND));
   }
 
-  /** The same for a build, given the highest id of any index. */
-  void spendOnIndex(int newest, long rows) {
+  /** The same for a build, given the highest id of any index, and how long the rows have taken. */
+  void spendOnIndex(int newest, long rows, long busyNanos) {
     indexedRows = (newest > newestIndex ? 0 : indexedRows) + rows;
     newestIndex = Math.max(newestIndex, newest);
-    spend(
-        JobKind.INDEX,
-        rows,
-        Math.clamp(
-            (long) (GROWTH * (double) indexedRows), FIRST_ROWS_PER_SECOND, MOST_ROWS_PER_SECOND));
+    double rate =
+        FIRST_ROWS_PER_SECOND * Math.pow(Math.max(1, (double) indexedRows / SLOW_ROWS), 2);
+    long leastNanos = Math.min(BUILD_DUTY * busyNanos, nanosFor(rows, MOST_ROWS_PER_SECOND));
+    pause(JobKind.INDEX, Math.max(leastNanos, nanosFor(rows, (long) rate)));
   }
 
-  private void spend(JobKind kind, long rows, long rowsPerSecond) {
+  private static long nanosFor(long rows, long rowsPerSecond) {
+    return rows * SECONDS.toNanos(1) / rowsPerSecond;
+  }
+
+  private void pause(JobKind kind, long nanos) {
     observe();
     long now = worker.nowNanos();
-    if (now - busyUntilNanos < 0 && rows > 0) {
-      long waitNanos =
-          Math.max(0, nextFreeNanos.getOrDefault(kind, now) - now)
-              + rows * SECONDS.toNanos(1) / rowsPerSecond;
+    if (now - busyUntilNanos < 0 && nanos > 0) {
+      long waitNanos = Math.max(0, nextFreeNanos.getOrDefault(kind, now) - now) + nanos;
       nextFreeNanos.put(kind, now + waitNanos);
       Fiber.sleep(waitNanos);
     }

@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 final class JobPaceTest {
   private static final int JOBS = 4;
 
+  /** More nanoseconds than any pause is worth. */
+  private static final long DEAR = 1L << 40;
+
   private final Simulation simulation = new Simulation(1);
   private final SimProcess worker = simulation.newProcess("worker");
 
@@ -48,18 +51,26 @@ final class JobPaceTest {
   void aLongBuildSpeedsUpAndTheNextStartsSlowlyAgain() {
     JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
 
-    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows))))
-        .isBetween(9.0, 10.0);
-    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows))))
+    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows, DEAR))))
+        .isBetween(7.5, 8.5);
+    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows, DEAR))))
         .isBetween(3.9, 4.1);
-    assertThat(secondsOf(() -> spendMillions(1, rows -> pace.spendOnIndex(2, rows))))
+    assertThat(secondsOf(() -> spendMillions(1, rows -> pace.spendOnIndex(2, rows, DEAR))))
         .isBetween(3.9, 4.1);
+  }
+
+  @Test
+  void aLongBuildOfCheapRowsTakesAThirdOfTheWorker() {
+    JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
+    LongConsumer cheap = rows -> pace.spendOnIndex(1, rows, 100 * rows);
+    assertThat(secondsOf(() -> spendMillions(4, cheap))).isBetween(6.5, 7.5);
+    assertThat(secondsOf(() -> spendMillions(20, cheap))).isBetween(5.9, 6.1);
   }
 
   @Test
   void aPurgeIsPacedApartFromABuild() {
     JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
-    worker.execute(() -> Fiber.start(worker, () -> pace.spendOnIndex(1, 1_000_000)));
+    worker.execute(() -> Fiber.start(worker, () -> pace.spendOnIndex(1, 1_000_000, DEAR)));
 
     assertThat(secondsOf(() -> spendMillions(2, rows -> pace.spend(JobKind.PURGE, rows))))
         .isBetween(1.9, 2.1);
@@ -99,7 +110,7 @@ final class JobPaceTest {
 
   private static boolean spendASecondsRows(JobPace pace) {
     for (int i = 0; i < 10; i++) {
-      pace.spendOnIndex(1, JobPace.FIRST_ROWS_PER_SECOND / 10);
+      pace.spendOnIndex(1, JobPace.FIRST_ROWS_PER_SECOND / 10, DEAR);
     }
     return true;
   }
