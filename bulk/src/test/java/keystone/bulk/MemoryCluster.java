@@ -25,6 +25,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.Slices;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
@@ -234,7 +235,7 @@ public final class MemoryCluster implements ImportTarget {
             properties,
             Unique.FIRST_ENTRY_LABEL + id,
             Unique.State.READY,
-            0,
+            Slices.UNTOUCHED,
             Unique.NO_WORKER));
     defineNames(List.of(), List.of(), List.of());
   }

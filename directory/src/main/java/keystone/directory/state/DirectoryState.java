@@ -485,6 +485,8 @@ public final class DirectoryState {
         case SessionCommand.DropUnique drop -> value = editUniques(uniques -> uniques.drop(drop));
         case SessionCommand.AssignUnique turn ->
             value = editUniques(uniques -> uniques.assign(turn, session));
+        case SessionCommand.MarkSlices step ->
+            value = editUniques(uniques -> uniques.mark(step, session));
         case SessionCommand.AdvanceUnique step ->
             value = editUniques(uniques -> uniques.advance(step));
         case SessionCommand.DropIndex(String name) -> {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Slices;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
@@ -127,25 +129,47 @@ final class Uniques {
                 : unique);
   }
 
-  void advance(SessionCommand.AdvanceUnique step) {
-    Unique unique = old.unique(step.id());
-    if (unique == null
-        || unique.isReady()
-        || unique.isDropped() == step.building()
-        || unique.percent() >= step.percent()) {
+  void mark(SessionCommand.MarkSlices range, long session) {
+    Unique unique = old.unique(range.id());
+    if (unique == null || unique.state() != range.state()) {
       return;
     }
-    if (step.percent() < 100 || unique.isTentative()) {
-      change(step.id(), _ -> unique.withPercent(step.percent()));
-    } else if (step.building()) {
-      change(step.id(), _ -> unique.entering(Unique.State.READY));
-    } else {
+    boolean available =
+        unique.slices().marks().subList(range.from(), range.to()).stream()
+            .allMatch(mark -> mark == Slices.FREE || mark == Slices.REFERRED);
+    LongUnaryOperator change =
+        switch (range.step()) {
+          case TAKE -> mark -> available ? session : mark;
+          case FINISH -> _ -> Slices.DONE;
+          case REFER -> mark -> mark == session ? Slices.REFERRED : mark;
+          case LEAVE -> mark -> mark == session ? Slices.FREE : mark;
+        };
+    advance(unique, unique.slices().with(range.from(), range.to(), change));
+  }
+
+  void advance(SessionCommand.AdvanceUnique step) {
+    Unique unique = old.unique(step.id());
+    if (unique != null
+        && !unique.isReady()
+        && unique.isDropped() != step.building()
+        && unique.percent() < step.percent()) {
+      advance(unique, Slices.doneBefore(step.percent()));
+    }
+  }
+
+  private void advance(Unique unique, Slices slices) {
+    if (slices.percent() < 100 || unique.isTentative()) {
+      change(unique.id(), _ -> unique.withSlices(slices));
+    } else if (unique.isDropped()) {
       all.remove(unique);
+    } else {
+      change(unique.id(), _ -> unique.entering(Unique.State.READY));
     }
   }
 
   /** For a session that has ended. */
   void releaseAll(long session) {
+    all.replaceAll(unique -> unique.withSlices(unique.slices().leftBy(other -> other == session)));
     all.replaceAll(unique -> unique.worker() == session ? released(unique) : unique);
   }
 
@@ -166,7 +190,9 @@ final class Uniques {
   }
 
   void adopt(Catalog backup) {
-    backup.uniques().forEach(unique -> all.add(released(unique)));
+    backup
+        .uniques()
+        .forEach(unique -> all.add(released(unique.withSlices(unique.slices().leftBy(_ -> true)))));
   }
 
   /** Another proxy may take the work up, but none can commit for a transaction that has gone. */
@@ -189,7 +215,7 @@ final class Uniques {
         declared.properties(),
         freeEntryLabel(),
         state,
-        0,
+        Slices.UNTOUCHED,
         worker);
   }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param label or the type, if it is on edges
  * @param id from the same series as those of indexes, and never reused
  * @param entryLabel the internal label of its entries. It is reused once they have all been deleted
- * @param percent the share of partitions that the build, or the deletion of entries, has passed
- * @param worker the session that does that work, or {@link #NO_WORKER}
+ * @param slices how far the build, or the deletion of entries, has come
+ * @param worker the session whose client waits for the build, or {@link #NO_WORKER}
  */
 public record Unique(
     int id,
@@ -23,7 +23,7 @@ public record Unique(
     List<Integer> properties,
     int entryLabel,
     State state,
-    int percent,
+    Slices slices,
     long worker) {
   /** The most that a catalog holds, those being dropped included. */
   public static final int MAX_COUNT = 1_024;
@@ -63,8 +63,12 @@ public record Unique(
         properties,
         entryLabel,
         state,
-        percent,
+        Slices.doneBefore(percent),
         worker);
+  }
+
+  public int percent() {
+    return slices.percent();
   }
 
   /** The name of its label or type. */
@@ -117,20 +121,22 @@ public record Unique(
   }
 
   public Unique entering(State next) {
-    return new Unique(id, name, type, label, properties, entryLabel, next, 0, NO_WORKER);
+    return new Unique(
+        id, name, type, label, properties, entryLabel, next, Slices.UNTOUCHED, NO_WORKER);
   }
 
   /** A new id ends all work that is under way. */
   public Unique anew(int newId, int newEntryLabel, State first) {
-    return new Unique(newId, name, type, label, properties, newEntryLabel, first, 0, NO_WORKER);
+    return new Unique(
+        newId, name, type, label, properties, newEntryLabel, first, Slices.UNTOUCHED, NO_WORKER);
   }
 
-  public Unique withPercent(int passed) {
+  public Unique withSlices(Slices passed) {
     return new Unique(id, name, type, label, properties, entryLabel, state, passed, worker);
   }
 
   public Unique withWorker(long session) {
-    return new Unique(id, name, type, label, properties, entryLabel, state, percent, session);
+    return new Unique(id, name, type, label, properties, entryLabel, state, slices, session);
   }
 
   public static Unique read(ByteReader in) {
@@ -143,7 +149,7 @@ public record Unique(
         List.copyOf(in.readList(ByteReader::readVarInt)),
         in.readVarInt(),
         in.readEnum(STATES),
-        in.readVarInt(),
+        format < 4 ? Slices.doneBefore(in.readVarInt()) : Slices.read(in),
         in.readVarLong());
   }
 
@@ -156,7 +162,7 @@ public record Unique(
     out.writeList(properties, (property, to) -> to.writeVarInt(property));
     out.writeVarInt(entryLabel);
     out.writeEnum(state);
-    out.writeVarInt(percent);
+    slices.write(out);
     out.writeVarLong(worker);
   }
 }

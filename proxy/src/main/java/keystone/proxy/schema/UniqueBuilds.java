@@ -16,9 +16,9 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 
 /**
- * Builds unique constraints. The commit that creates one does its build. If that commit or its
- * proxy ends first, {@link #resumeAny} goes on with it in some proxy, and that also deletes the
- * entries of a constraint that was dropped.
+ * Builds constraints. The commit that creates one works on its build and waits for it. Every proxy
+ * also takes slices of it in {@link #helpAny}, as it does to delete the entries of one that was
+ * dropped.
  */
 public final class UniqueBuilds {
   /** For how long a build that nobody waited for is reported to have found duplicates. */
@@ -91,9 +91,7 @@ public final class UniqueBuilds {
     }
   }
 
-  /**
-   * Builds a constraint until it is ready. Two that do so at once only repeat each other's reads.
-   */
+  /** Works on a constraint until it is ready. */
   void join(int id) {
     try {
       build(id, Unique.State.BUILDING);
@@ -114,20 +112,16 @@ public final class UniqueBuilds {
     }
   }
 
-  /** Does the builds and deletions that have no worker. */
-  public static void resumeAny(Administration administration) {
+  /** Does the slices of builds and deletions that no other proxy has taken. */
+  public static void helpAny(Administration administration) {
     Catalog catalog = administration.image().catalog();
     for (Unique unique : catalog.uniques()) {
-      if (unique.isReady()
-          || unique.worker() != Unique.NO_WORKER
-          || catalog.isClosed(unique.entryLabel())) {
+      if (unique.isReady() || catalog.isClosed(unique.entryLabel())) {
         continue;
       }
+      UniquePass pass = new UniquePass(administration, unique.id(), unique.state(), () -> {});
       try {
-        if (administration.change(new SessionCommand.AssignUnique(unique.id(), true)).value()
-            != 0) {
-          new UniquePass(administration, unique.id(), unique.state(), () -> {}).finish();
-        }
+        pass.work(false);
       } catch (KeystoneException e) {
         if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
           // The example is users' data, which neither the log nor the status gets.
@@ -142,10 +136,8 @@ public final class UniqueBuilds {
                   DUPLICATES_REPORTED,
                   latest -> !isDeclaredAgain(unique, latest)));
         } else {
-          report(administration, unique.id(), e);
+          report(administration, unique.id(), pass, e);
         }
-      } finally {
-        administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
       }
     }
   }
@@ -155,20 +147,12 @@ public final class UniqueBuilds {
     return namesake != null && namesake.id() != dropped.id();
   }
 
-  /** It is reported until the work has advanced. */
-  private static void report(Administration administration, int id, KeystoneException cause) {
+  /** It is reported until some proxy has done the slices that failed. */
+  private static void report(
+      Administration administration, int id, UniquePass pass, KeystoneException cause) {
     Unique failed = administration.latestCatalog().unique(id);
     if (failed != null && !failed.isReady()) {
-      administration.report(
-          new FailedJobs.Failure(
-              failed.job(),
-              cause,
-              latest -> {
-                Unique now = latest.unique(id);
-                return now != null
-                    && now.state() == failed.state()
-                    && now.percent() == failed.percent();
-              }));
+      administration.report(new FailedJobs.Failure(failed.job(), cause, pass.unfinished()));
     }
   }
 
@@ -181,13 +165,15 @@ public final class UniqueBuilds {
 
   private boolean tryToFinish(int id, UniquePass build) {
     try {
-      build.finish();
+      while (!build.work(true)) {
+        statement.sleep(PAUSE_NANOS / 10);
+      }
       return true;
     } catch (KeystoneException e) {
       if (!e.code().isTransient() && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
         throw e;
       }
-      report(administration, id, e);
+      report(administration, id, build, e);
       return false;
     }
   }

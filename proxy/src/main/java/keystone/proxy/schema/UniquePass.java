@@ -3,16 +3,21 @@ package keystone.proxy.schema;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
+import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.VertexColumn;
@@ -25,24 +30,33 @@ import keystone.proxy.records.BatchSize;
 import keystone.proxy.system.Administration;
 import keystone.query.graph.ClaimRows;
 import keystone.query.graph.EntryTable;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.runtime.Loop;
+import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.SessionCommand.MarkSlices.Step;
 
 /**
- * One pass over all partitions, which checks the elements of a new constraint and adds the entries
- * that it lacks (U5), or deletes those of a dropped one (U6). A scan of a slice of the partitions
- * finds the vertices, and ordinary transactions then read them again and write. So a pass can be
- * repeated from any slice.
+ * A proxy's share of a pass over all partitions, which checks the elements of a new constraint and
+ * adds the entries that it lacks (U5), or deletes those of a dropped one (U6). A scan of a slice of
+ * the partitions finds the vertices, and ordinary transactions then read them again and write. So a
+ * pass can be repeated from any slice.
  */
 final class UniquePass {
   private static final int MOST_VERTICES = 8_192;
 
   /**
-   * Slices widen until one takes this long. Only then is progress worth a change of the catalog.
+   * It takes so many slices at once that they last about this long, as each taking changes the
+   * catalog.
    */
   private static final long SLICE_NANOS = SECONDS.toNanos(1);
+
+  private static final int MOST_GROWTH = 10;
+
+/** It holds the vertices of a large partition. */
+private static final long BACKLOG_BYTES = 64 << 20;
 
   private static final Projection IDS = new Projection(true, false, new int[0], false, false);
 
@@ -52,8 +66,11 @@ final class UniquePass {
   private final Unique.State state;
   private final Runnable checkpoint;
   private final BatchSize batchSize = new BatchSize(MOST_VERTICES);
-  private int percent;
-  private int slicePercent = 1;
+
+  /** How many partitions it scans at once. */
+  private int width = 1;
+
+  private int takenUntil = Slices.COUNT;
 
   /** The constraint has left the state that the pass is for. */
   private static final class Overtaken extends RuntimeException {
@@ -70,23 +87,38 @@ final class UniquePass {
   }
 
   /**
-   * Returns once the constraint has left the state. After a failure it can be called again. A build
-   * that finds duplicates drops the constraint, and throws an example.
+   * Does slices until none is left to take, and returns whether the pass is over. After a failure
+   * it can be called again. A build that finds duplicates drops the constraint, and throws an
+   * example.
+   *
+   * @param awaited whether a client waits for this very call. If one waits for another, that is
+   *     left to find the duplicates
    */
-  void finish() {
+  boolean work(boolean awaited) {
     try {
-      while (percent < 100) {
-        long startNanos = loop.nowNanos();
-        percent = administration.readPinned(this::passSlice);
-        if (loop.nowNanos() - startNanos < SLICE_NANOS) {
-          slicePercent *= 2;
-        } else if (percent < 100) {
-          recordProgress();
+      while (true) {
+        checkpoint.run();
+        Unique unique = current(administration.latestCatalog());
+        int from = firstToTake(unique, awaited);
+        if (from < 0) {
+          return unique.percent() == 100;
         }
+        List<Long> marks = unique.slices().marks();
+        int alike =
+            (int)
+                marks.stream()
+                    .skip(from)
+                    .limit(
+                        Math.max(
+                            1,
+                            (width - 1) * Slices.COUNT / administration.image().partitionCount()))
+                    .takeWhile(marks.get(from)::equals)
+                    .count();
+        takenUntil = from + alike;
+        takeAndPass(from, takenUntil, awaited);
       }
-      recordProgress();
     } catch (Overtaken _) {
-      // Someone else has finished it, or dropped the constraint.
+      return true;
     } catch (KeystoneException e) {
       // The duplicates may have gone since, and let another pass finish.
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED
@@ -95,33 +127,87 @@ final class UniquePass {
               .noneMatch(unique -> unique.id() == id)) {
         throw e;
       }
+      return true;
     }
   }
 
-  private void recordProgress() {
-    administration.change(
-        new SessionCommand.AdvanceUnique(id, state != Unique.State.DROPPING, percent));
+  /** Tells whether a catalog still lacks some slice up to the last that this has tried so far. */
+  Predicate<Catalog> unfinished() {
+    int until = takenUntil;
+    return catalog -> {
+      Unique unique = catalog.unique(id);
+      return unique != null
+          && unique.state() == state
+          && unique.slices().marks().stream().limit(until).anyMatch(mark -> mark != Slices.DONE);
+    };
   }
 
-  /** Returns the percentage at which the slice ends. */
-  private int passSlice(Administration.Pinned pinned) {
+  private static int firstToTake(Unique unique, boolean awaited) {
+    int referred = unique.slices().marks().indexOf(Slices.REFERRED);
+    if (referred < 0) {
+      return unique.slices().marks().indexOf(Slices.FREE);
+    }
+    return mayDrop(unique, awaited) ? referred : -1;
+  }
+
+  private static boolean mayDrop(Unique unique, boolean awaited) {
+    return awaited || unique.worker() == Unique.NO_WORKER;
+  }
+
+  /** Slices are left even if their taking went unanswered, since it may have got through. */
+  private void takeAndPass(int from, int to, boolean awaited) {
+    Function<Step, SessionCommand> marking =
+        step -> new SessionCommand.MarkSlices(id, state, from, to, step);
+    try {
+      if (administration.change(marking.apply(Step.TAKE)).value() == 0) {
+        return;
+      }
+      for (int partition = firstPartitionOf(from); partition < firstPartitionOf(to); ) {
+        int end = Math.min(partition + width, firstPartitionOf(to));
+        pass(partition, end);
+        partition = end;
+      }
+      administration.change(marking.apply(Step.FINISH));
+    } catch (KeystoneException e) {
+      boolean refers =
+          e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED
+              && !mayDrop(current(administration.latestCatalog()), awaited);
+      Supplier<CommandResult> marked =
+          administration.start(marking.apply(refers ? Step.REFER : Step.LEAVE));
+      if (!refers) {
+        throw e;
+      }
+      marked.get().orThrow();
+    }
+  }
+
+  private int firstPartitionOf(int slice) {
+    return Math.ceilDiv(slice * administration.image().partitionCount(), Slices.COUNT);
+  }
+
+  private void pass(int from, int to) {
+    long startNanos = loop.nowNanos();
+    administration.readPinned(pinned -> scan(pinned, from, to)).drain();
+    width =
+        Math.clamp(
+            (to - from) * SLICE_NANOS / (1 + loop.nowNanos() - startNanos),
+            1,
+            (to - from) * MOST_GROWTH);
+  }
+
+  private Backlog scan(Administration.Pinned pinned, int from, int to) {
     Unique unique = current(pinned.catalog());
     // The scan would miss the segments that are about to be attached.
     if (pinned.catalog().isClosed(unique.entryLabel())) {
       throw new KeystoneException(
           ErrorCode.UNAVAILABLE, "An import or a restore has the constraint's entries closed");
     }
-    int from = Math.max(percent, unique.percent());
-    int to = Math.min(100, from + slicePercent);
-    int partitions = administration.image().partitionCount();
-    Administration.Reader slice =
-        pinned.ofPartitions(from * partitions / 100, to * partitions / 100);
-    if (from * partitions / 100 == to * partitions / 100) {
-      return to;
-    }
+
+    Administration.Reader slice = pinned.ofPartitions(from, to);
+    Backlog backlog = new Backlog();
     if (state == Unique.State.DROPPING) {
       ReadSpec entries = new ReadSpec.Scan(unique.entryLabel(), List.of(), Limit.NONE, IDS);
-      visit(
+      backlog.scan(
           slice,
           entries,
           rows -> IntStream.range(0, rows.size()).mapToObj(rows.vertices()::get).toList(),
@@ -129,14 +215,14 @@ final class UniquePass {
     } else {
       for (UniqueCover cover : UniqueCover.ofConstraint(unique, pinned.catalog())) {
         ClaimRows reader = new ClaimRows(cover);
-        visit(
+        backlog.scan(
             slice,
             reader.scan(),
             rows -> claimants(reader, rows, unique, pinned.catalog()),
             this::fill);
       }
     }
-    return to;
+    return backlog;
   }
 
   /** Throws if one of a chunk's elements breaks the constraint by itself. */
@@ -156,22 +242,49 @@ final class UniquePass {
     return unique.type().hasEntries() ? owners : List.of();
   }
 
-  private <T> void visit(
-      Administration.Reader slice,
-      ReadSpec scan,
-      Function<Rows, List<T>> found,
-      BiConsumer<Graph, List<T>> work) {
-    List<T> waiting = new ArrayList<>();
-    try (Read read = slice.open(scan, ReadInput.NONE)) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        waiting.addAll(found.apply(rows));
-        while (waiting.size() >= MOST_VERTICES) {
-          commitSome(waiting, work);
+  /**
+   * What scans have found, and no transaction has yet dealt with. Writing takes far longer than
+   * scanning, and there are fewer pins than proxies (F6), so it waits for the pin's end if it can.
+   */
+  private final class Backlog {
+    private final Queue<Runnable> steps = new ArrayDeque<>();
+    private long sizeBytes;
+
+    <T> void scan(
+        Administration.Reader slice,
+        ReadSpec scan,
+        Function<Rows, List<T>> found,
+        BiConsumer<Graph, List<T>> work) {
+      List<T> waiting = new ArrayList<>();
+      try (Read read = slice.open(scan, ReadInput.NONE)) {
+        for (Rows rows = read.next(); rows != null; rows = read.next()) {
+          Rows chunk = rows;
+          steps.add(() -> {
+            waiting.addAll(found.apply(chunk));
+            commitWhileAtLeast(MOST_VERTICES, waiting, work);
+          });
+          sizeBytes += Footprint.ofChunk(chunk);
+          if (sizeBytes > BACKLOG_BYTES) {
+            drain();
+          }
         }
       }
+      steps.add(() -> commitWhileAtLeast(1, waiting, work));
     }
-    while (!waiting.isEmpty()) {
-      commitSome(waiting, work);
+
+    void drain() {
+      while (!steps.isEmpty()) {
+        steps.remove().run();
+        administration.lifeline().checkpoint();
+      }
+      sizeBytes = 0;
+    }
+
+    private <T> void commitWhileAtLeast(
+        int count, List<T> waiting, BiConsumer<Graph, List<T>> work) {
+      while (waiting.size() >= count) {
+        commitSome(waiting, work);
+      }
     }
   }
 

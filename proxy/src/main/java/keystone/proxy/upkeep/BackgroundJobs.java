@@ -64,6 +64,6 @@ public record BackgroundJobs(
         .repeat(
             "The search for unfinished constraints",
             UniqueBuilds.PAUSE_NANOS,
-            () -> UniqueBuilds.resumeAny(own));
+            () -> UniqueBuilds.helpAny(own));
   }
 }

@@ -12,6 +12,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.NameLimits;
+import keystone.model.catalog.Slices;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.query.batch.Columns;
@@ -142,7 +143,7 @@ final class SchemaProcedures {
         List.of(key.property()),
         Catalog.UNKNOWN,
         Unique.State.READY,
-        0,
+        Slices.UNTOUCHED,
         Unique.NO_WORKER);
   }
 

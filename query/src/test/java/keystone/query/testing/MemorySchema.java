@@ -9,6 +9,7 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.Slices;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
 
@@ -79,7 +80,7 @@ final class MemorySchema {
               properties,
               Unique.FIRST_ENTRY_LABEL + id,
               Unique.State.READY,
-              0,
+              Slices.UNTOUCHED,
               Unique.NO_WORKER));
       publish();
       return true;

@@ -7,18 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork.Uplink;
@@ -155,6 +160,35 @@ class UniqueRaceTest {
   }
 
   @Test
+  void othersBuildTheSlicesThatTheStatementHasNotTaken() {
+    CompletableFuture<String> build = startBuildAndHoldItsFirstSlice();
+    cluster.runUntil(() -> cluster.catalog().uniques().getFirst().percent() == 99);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.await(build);
+    assertThat(cluster.run(1, CHECK)).isEqualTo("[20, 20, 0, 0]");
+  }
+
+  @Test
+  void duplicatesThatAnotherProxyFindsAreNamedToTheClientThatWaits() {
+    cluster.run(
+        0,
+        "MATCH (p:Person) WHERE p.id IN [%d, %d] SET p.mail = 'twice'"
+            .formatted(
+                LongStream.range(1, 20)
+                    .filter(id ->
+                        VertexId.of(cluster.catalog().labels().token("Person"), id)
+                                .partition(cluster.administer(Administration::partitionCount))
+                            > 0)
+                    .boxed()
+                    .toArray()));
+    CompletableFuture<String> build = startBuildAndHoldItsFirstSlice();
+    cluster.runUntil(
+        () -> cluster.catalog().uniques().getFirst().slices().marks().contains(Slices.REFERRED));
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    assertThatThrownBy(() -> cluster.await(build)).hasStackTraceContaining("`mail` = 'twice'");
+  }
+
+  @Test
   void aBuildOutlivesItsStatement() {
     CompletableFuture<Transaction> running = new CompletableFuture<>();
     CompletableFuture<?> build =
@@ -254,5 +288,18 @@ class UniqueRaceTest {
           }
           return count;
         }));
+  }
+
+  /** Starts a build whose first slice gets no answer. */
+  private CompletableFuture<String> startBuildAndHoldItsFirstSlice() {
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, message) ->
+            !(message instanceof Read read && Arrays.equals(read.partitions(), new int[] {0})));
+    CompletableFuture<String> build =
+        cluster.start(0, transaction -> autoCommit(transaction, CREATE, Map.of()));
+    cluster.runUntil(() -> !cluster.catalog().uniques().isEmpty());
+    return build;
   }
 }

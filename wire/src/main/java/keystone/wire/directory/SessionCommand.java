@@ -16,6 +16,7 @@ import keystone.model.catalog.IndexType;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.Team;
+import keystone.model.catalog.Unique;
 import keystone.model.catalog.User;
 import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
@@ -307,7 +308,32 @@ public sealed interface SessionCommand {
     }
   }
 
-  /** Records how far a build, or else the deletion of entries, has come. At 100 it is over. */
+  /**
+   * Marks a range of a constraint's slices, unless it has left the state (U5). Once all are done,
+   * the work is over. The result's value is 1 if that changed anything.
+   */
+  record MarkSlices(int id, Unique.State state, int from, int to, Step step)
+      implements SessionCommand {
+    /** What the session does with them. It takes all of them or none. */
+    public enum Step {
+      TAKE,
+      FINISH,
+      REFER,
+      LEAVE
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(53);
+      out.writeVarInt(id);
+      out.writeEnum(state);
+      out.writeVarInt(from);
+      out.writeVarInt(to);
+      out.writeEnum(step);
+    }
+  }
+
+  /** Finishes the first so many slices. Only the logs of earlier releases hold it. */
   record AdvanceUnique(int id, boolean building, int percent) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
@@ -623,6 +649,13 @@ public sealed interface SessionCommand {
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
       case 51 -> new ListOutliers(Listing.read(in));
       case 52 -> new ListValues(Listing.read(in));
+      case 53 ->
+          new MarkSlices(
+              in.readVarInt(),
+              in.readEnum(Unique.State.values()),
+              in.readVarInt(),
+              in.readVarInt(),
+              in.readEnum(MarkSlices.Step.values()));
       case 60, 62, 64 ->
           new SetRetention(
               in.readVarInt(),
