@@ -8,17 +8,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import keystone.model.Direction;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Fingerprints;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.catalog.UniqueEntries;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
+import keystone.store.index.IndexRun;
+import keystone.store.index.SortedLongs;
 import keystone.store.job.StoredRows;
 import keystone.store.manifest.HashRange;
 import keystone.store.manifest.Manifest;
@@ -209,10 +213,15 @@ public final class PartitionAudit {
     for (int i = 0; i < indexFiles.size(); i++) {
       IndexFile file = indexFiles.get(i);
       long[] found = {0};
+      Index index =
+          new Index(file.indexId(), "", false, file.labelOrType(), file.properties(), 100);
       objects.forEachPage(
           partition,
           file,
-          entries -> {
+          (run, entries) -> {
+            if (!hasFingerprints(run, entries, index)) {
+              tally.report("index " + file.indexId() + " lacks fingerprints of " + segment.name());
+            }
             for (int row = 0; row < entries.rows(); row++) {
               long hash = farHash(entries, row);
               if (live != null && live.contains(hash)) {
@@ -225,6 +234,16 @@ public final class PartitionAudit {
         tally.report("index " + file.indexId() + " differs from the rows of " + segment.name());
       }
     }
+  }
+
+  /** Whether locators would get from the run what commits list for the same rows (N1). */
+  private static boolean hasFingerprints(IndexRun run, Chunk entries, Index index) {
+    SortedLongs stored = run.fingerprints();
+    LongStream.Builder listed = LongStream.builder();
+    for (int row = 0; row < entries.rows(); row++) {
+      Fingerprints.ofRow(index, entries.properties(row), false, listed);
+    }
+    return stored == null || listed.build().allMatch(stored::contains);
   }
 
   private static long entryDigest(IndexFile file, long vertexHash, Chunk rows, int row) {

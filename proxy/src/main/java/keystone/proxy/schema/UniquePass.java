@@ -55,8 +55,8 @@ final class UniquePass {
 
   private static final int MOST_GROWTH = 10;
 
-/** It holds the vertices of a large partition. */
-private static final long BACKLOG_BYTES = 64 << 20;
+  /** It holds the vertices of a large partition. */
+  private static final long BACKLOG_BYTES = 64 << 20;
 
   private static final Projection IDS = new Projection(true, false, new int[0], false, false);
 

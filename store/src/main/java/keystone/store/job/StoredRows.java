@@ -2,6 +2,7 @@ package keystone.store.job;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
@@ -60,8 +61,11 @@ public final class StoredRows {
     }
   }
 
-  /** Visits each page of an index file, whose columns {@link IndexObject} describes. */
-  public void forEachPage(int partition, SegmentRef.IndexFile file, Consumer<Chunk> visitor) {
+  /**
+   * Visits, with its run, each page of an index file, whose columns {@link IndexObject} describes.
+   */
+  public void forEachPage(
+      int partition, SegmentRef.IndexFile file, BiConsumer<IndexRun, Chunk> visitor) {
     if (file.isEmpty()) {
       return;
     }
@@ -72,7 +76,8 @@ public final class StoredRows {
     Chunk entries = new Chunk();
     for (IndexRun run : footer.runs()) {
       for (int page = 0; page < run.pageCount(); page++) {
-        visitor.accept(entries.wrapFramed(Page.open(slabs, run.offset(page), run.sizeBytes(page))));
+        visitor.accept(
+            run, entries.wrapFramed(Page.open(slabs, run.offset(page), run.sizeBytes(page))));
       }
     }
   }
