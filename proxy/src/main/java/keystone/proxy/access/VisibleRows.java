@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A read that can meet both hidden and visible data. Storage is asked for rows in place of counts,
- * without a limit, and with what is needed to judge each one. For PROFILE it reports no requests,
- * whose number would tell of the hidden rows.
+ * without a limit, and with what is needed to judge each one.
  */
 final class VisibleRows implements Read {
   private final ReadFilter filter;

@@ -89,7 +89,10 @@ public final class Execution implements Environment, AutoCloseable {
     if (passTurn != null) {
       return new TurnTakingRead(read, passTurn);
     }
-    return profile == null ? read : profile.watch(read, input);
+    // Hidden values choose an index's candidates, so counts of reads would tell of them.
+    return profile == null || graph.visibility().hidesAnything()
+        ? read
+        : profile.watch(read, input);
   }
 
   /** As {@link Graph#openUnfiltered}. */

@@ -118,15 +118,22 @@ final class RolesTest {
         "MATCH (c:Customer) SET c:Vip",
         "UNWIND range(1, 400) AS i CREATE (:Customer {mail: i, ssn: 'x-' + i % 10 + '-' + i / 10})",
         "DENY READ {ssn} ON GRAPH * NODES " + label + " TO team",
+        "DENY READ {card} ON GRAPH * TO team",
         "CREATE TEXT INDEX FOR (c:Customer) ON (c.ssn)",
+        "CREATE FULLTEXT INDEX words FOR (c:Customer) ON EACH [c.name, c.ssn]",
+        "MATCH ()-[e:PAID]->() SET e.card = '123'",
+        "CREATE CONSTRAINT FOR ()-[e:PAID]-() REQUIRE e.card IS UNIQUE",
         "CALL db.awaitIndexes()");
-    for (String test : List.of("CONTAINS", "=")) {
-      String text = "PROFILE MATCH (c:Customer) WHERE c.ssn " + test + " '%s' RETURN c.name";
-      assertThat(profiledRows(text.formatted("123")))
-          .as(text)
-          .isNotEmpty()
-          .isEqualTo(profiledRows(text.formatted("987")));
-    }
+    assertThat(
+            List.of(
+                "MATCH (c:Customer) WHERE c.ssn CONTAINS '%s' RETURN c.name",
+                "MATCH (c:Customer {ssn: '%s'}) RETURN c.name",
+                "MATCH ()-[e:PAID {card: '%s'}]->() RETURN e.sum",
+                "CALL db.index.fulltext.queryNodes('words', '%s')"))
+        .allSatisfy(text ->
+            assertThat(profiledCounts(text.formatted("123")))
+                .isNotEmpty()
+                .isEqualTo(profiledCounts(text.formatted("987"))));
   }
 
   @Test
@@ -247,7 +254,8 @@ final class RolesTest {
         "CALL keystone.setUser('cy', {password: 'a password'})");
   }
 
-  private List<String> profiledRows(String text) {
+  private List<String> profiledCounts(String statement) {
+    String text = "PROFILE " + statement;
     String profile =
         cluster.await(
             cluster.start(
@@ -257,7 +265,11 @@ final class RolesTest {
                 open ->
                     String.valueOf(
                         open.runAndCommit(open.prepare(text), Map.of(), _ -> {}).profile())));
-    return Pattern.compile("rows=\\d+").matcher(profile).results().map(MatchResult::group).toList();
+    return Pattern.compile("(rows|Reads|RowsRead|Asked)=\\d+")
+        .matcher(profile)
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   private void assertRefused(String... statements) {
