@@ -150,6 +150,8 @@ product as it is now.
 | [check-of-history](check-of-history.md) | An independent check of history and of merges in steps |
 | [wide-tail](wide-tail.md) | Experiments on 96 machines: the tail is made at the proxies |
 | [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
+| [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
+| [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
 
 ## Designs that lost
 
@@ -170,6 +172,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [one-connection-in-step.patch](one-connection-in-step.patch) | See its entry | A common beat for a proxy's loops | [one-connection](one-connection.md) |
 | [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
 | [wide-tail.patch](wide-tail.patch) | `80b78e60` | Switches that turn while a cluster serves, and a timer for each stage | [wide-tail](wide-tail.md) |
+| [wide-causes.patch](wide-causes.patch) | `18ada371` | Switches for hedging, sockets and priorities, and a log of stalls | [wide-causes](wide-causes.md) |
 | [packet-gaps-switches.patch](packet-gaps-switches.patch), [group-commit.patch](group-commit.patch) | See its entry | Switches for the gaps, and commits that wait for each other | [packet-gaps](packet-gaps.md) |
 | [flush-at-once.patch](flush-at-once.patch) | See its entry | Sending each Bolt reply at once | [request-path](request-path.md) |
 

@@ -23,7 +23,7 @@ servers were left running beside it, with no clients. So the run cannot show whe
 |---|---|---|---|---|---|---|---|
 | 19,200 | 60 | 29, 243 | 264 | 24 | 1,935, 1,317 | 45 | 2.2 |
 | 38,400 | 60 | 68, 2,589 | 2,621 | 27 | 995, 792 | Over 30 | 0.8 |
-| 19,200, `--least-busy` | 60 | 23, 82 | 135 | Over 20 | 1,588, 974 | 43 | 2.2 |
+| 19,200, `--least-busy` | 60 | 23, 82 | 135 | 24 | 1,588, 974 | 43 | 2.2 |
 | The same, as `recent` | 30 | 22, 61 | 96 | | 1,336, 931 | Over 35 | 2.4 |
 | 9,600, `--least-busy`, with faults | 125 | 15, 52 | 129 | 28 | 3,017, 1,728 | Over 48 | 4.7 |
 
@@ -31,8 +31,9 @@ servers were left running beside it, with no clients. So the run cannot show whe
 
 1. **No rate held.** At 38,400 a backlog of up to 3 s lasted for the first 23 s, while the median stayed near 70 ms, so it was probably on one or two crowded machines. The
    p99 was then about 300 ms.
-2. **No.** Nodes returned from 265 benchings in 20 minutes, loading included, against 420 in 14. The five nodes that were benched most had 61 of them. Patience was often about a second, and several of the last benchings
-   were for a habit. A node on a crowded host looks well once it has no work, returns, and is benched again.
+2. **No.** Nodes returned from 265 benchings in 20 minutes, loading included, against 420 in 14. Five nodes had 61 of the first leader's 209. Patience was often about a second, and several of the last benchings
+   were for a habit. A node on a crowded host looks well once it has no work, returns, and is benched again. The leader was replaced once with no fault
+   injected, in second 10 of the last run. Its successor had to learn patience anew, and writes' p99 reached 933 ms.
 3. Fewer: 375 in the first 15 s, where 48 machines had refused 4,400 at the same rate. The p99 was still 3.3 s.
 4. No request was refused, but writes waited for up to half a second, which is the time to suspect a silent node. A usual second had p99s of 45 and 90 ms.
 
