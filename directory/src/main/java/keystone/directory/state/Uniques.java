@@ -190,9 +190,7 @@ final class Uniques {
   }
 
   void adopt(Catalog backup) {
-    backup
-        .uniques()
-        .forEach(unique -> all.add(released(unique.withSlices(unique.slices().leftBy(_ -> true)))));
+    backup.uniques().forEach(unique -> all.add(released(unique)));
   }
 
   /** Another proxy may take the work up, but none can commit for a transaction that has gone. */

@@ -365,6 +365,28 @@ public record Catalog(
         access);
   }
 
+  /** For another cluster, whose {@link Slices} may hold other vertices. */
+  public Catalog withoutSlicesDone() {
+    return new Catalog(
+        version,
+        fenceVersion,
+        labels,
+        types,
+        properties,
+        keys,
+        timeProperties,
+        fences,
+        indexes,
+        uniques.stream().map(unique -> unique.withSlices(Slices.UNTOUCHED)).toList(),
+        users,
+        teams,
+        idSecret,
+        locks,
+        fenceHistory,
+        feed,
+        access);
+  }
+
   public static Catalog read(ByteReader in) {
     return CatalogFormat.read(in);
   }

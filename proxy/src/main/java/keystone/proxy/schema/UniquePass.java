@@ -181,8 +181,9 @@ final class UniquePass {
     }
   }
 
+  /** Stored progress depends on how this rounds. */
   private int firstPartitionOf(int slice) {
-    return Math.ceilDiv(slice * administration.image().partitionCount(), Slices.COUNT);
+    return slice * administration.image().partitionCount() / Slices.COUNT;
   }
 
   private void pass(int from, int to) {

@@ -258,7 +258,8 @@ public final class Administration implements Transactor, AutoCloseable {
    * vertices is replaced by the one returned, which closes everything.
    */
   public Catalog.Fence adoptCatalog(Catalog backup, long firstId) {
-    return backup.fenceOfAll(change(new SessionCommand.AdoptCatalog(backup, firstId)).value());
+    return backup.fenceOfAll(
+        change(new SessionCommand.AdoptCatalog(backup.withoutSlicesDone(), firstId)).value());
   }
 
   public void setTimeProperty(String type, String property, long recentWindow) {

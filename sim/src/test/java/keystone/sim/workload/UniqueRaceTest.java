@@ -27,6 +27,7 @@ import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork.Uplink;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,35 @@ class UniqueRaceTest {
         () -> cluster.catalog().uniques().getFirst().slices().marks().contains(Slices.REFERRED));
     cluster.simulation.network().setTap((_, _, _) -> true);
     assertThatThrownBy(() -> cluster.await(build)).hasStackTraceContaining("`mail` = 'twice'");
+  }
+
+  /** For that release, 6% of 16 partitions were none of them. */
+  @Test
+  void aBuildThatAnEarlierReleaseBeganSkipsNoPartition() {
+    cluster.run(0, "UNWIND range(20, 199) AS id CREATE (:Person {id: id, mail: 'm' + id})");
+    int person = cluster.catalog().labels().token("Person");
+    List<Integer> mail = List.of(cluster.catalog().properties().token("mail"));
+    cluster.administer(administration -> {
+      long id =
+          administration.change(new SessionCommand.DeclareUnique("mail", person, mail)).value();
+      return administration.change(new SessionCommand.AdvanceUnique((int) id, true, 6));
+    });
+    assertThat(cluster.catalog().uniques().getFirst().percent()).isEqualTo(6);
+    cluster.runUntil(() -> cluster.catalog().uniques().getFirst().isReady());
+    assertThat(cluster.run(1, CHECK)).isEqualTo("[200, 200, 0, 0]");
+  }
+
+  /** With more partitions, slices that were done because they were empty no longer are. */
+  @Test
+  void aRestoreStartsABuildAgain() {
+    var _ = startBuildAndHoldItsFirstSlice();
+    cluster.runUntil(() -> cluster.catalog().uniques().getFirst().percent() == 99);
+    CalmCluster wider = new CalmCluster(48);
+    wider.administer(administration -> {
+      administration.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES);
+      return administration.adoptCatalog(cluster.catalog(), 0);
+    });
+    assertThat(wider.catalog().uniques().getFirst().slices()).isEqualTo(Slices.UNTOUCHED);
   }
 
   @Test
