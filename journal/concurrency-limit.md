@@ -40,3 +40,5 @@ overload, for a p99 of 1.4 s.
 
 **Cost.** An overload behind long trips is served later than before, by design. Its first three seconds are also slower where many loops share the nodes:
 a median of 115 ms against 56 in the sixth row. Refusing on the nodes' own word that they are busy was not built, since a full network or disk gives no such word.
+
+[Real overloads](serving-through-trouble.md#overload) then showed three faults in this rule.

@@ -32,3 +32,5 @@ Another 68 were refused after it, which is 1.4 s of them. With half of the answe
 of the three copies of each byte (`Room.takenBy`). So spilling segments would free the smaller part of the room, unless replication and joins also read the
 log from disk. A node with the full room of 512 MiB has half of it to spare when flushes stop. By estimate, at 400 bytes for each of the 1,800 halves a second
 that the main job brings a node, that lasts six minutes. The benchmark's small nodes last seconds.
+
+[Swapping](swapping.md) has since moved both the log and the changes to the disk.

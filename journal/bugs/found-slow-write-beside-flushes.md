@@ -41,3 +41,5 @@ unless the memory is tiny, and so was always sent again. The others would have t
 **Cost.** Up to 1/32 of `--memory` outside the budget, and a pass and a sort on the core loop for each such flush. A flush that passes no running snapshot costs nothing. Not measured.
 
 **Tests.** `SlowWriteBesideFlushesTest`, `WriteRoomTest`, and `OvertakenWriteTest`, which compares each pair of kinds of change before and after the flush, with the broken variants W2n and W3b.
+
+What was open has [since been fixed](../swapping.md#a-large-write-beside-small-ones).
