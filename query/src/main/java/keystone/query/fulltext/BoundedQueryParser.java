@@ -7,8 +7,6 @@ import keystone.model.search.Analyzers;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queryparser.classic.MultiFieldQueryParser;
 import org.apache.lucene.queryparser.classic.ParseException;
-import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.RegExp;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +20,6 @@ final class BoundedQueryParser extends MultiFieldQueryParser {
   // A pattern is a word with a tilde or wildcards, a range, or a regular expression.
   private static final int MAX_PATTERN_CHARS = 256;
   private static final int MAX_CHARS_OF_ALL_PATTERNS = 4096;
-
-  static {
-    // Lucene would stop at the 50 words nearest to a fuzzy one, and so lose matches.
-    IndexSearcher.setMaxClauseCount(Integer.MAX_VALUE);
-  }
 
   private final Runnable checkpoint;
   private long patternChars;
@@ -52,11 +45,8 @@ final class BoundedQueryParser extends MultiFieldQueryParser {
 
   @Override
   protected Query newFuzzyQuery(Term word, float similarity, int prefixLength) {
-    String text = word.text();
-    countPattern(text.length());
-    int edits = FuzzyQuery.floatToEdits(similarity, text.codePointCount(0, text.length()));
-    return new FuzzyQuery(
-        word, edits, prefixLength, Integer.MAX_VALUE, FuzzyQuery.defaultTranspositions);
+    countPattern(word.text().length());
+    return super.newFuzzyQuery(word, similarity, prefixLength);
   }
 
   @Override

@@ -2,24 +2,25 @@ package keystone.query.fulltext;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Index;
+import keystone.model.search.Analyzers;
 import keystone.model.search.TermQuery;
 import keystone.model.search.TermScheme;
 import keystone.model.search.TermSet;
 import keystone.model.value.Values;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
 
 /**
@@ -28,6 +29,7 @@ import keystone.query.graph.Footprint;
  */
 public final class FullTextSearch {
   private static final int HIT_BYTES = 32;
+  private static final int DOCUMENT_BYTES = 96;
   private static final Comparator<Hit> BEST_FIRST =
       Comparator.comparingDouble(Hit::score).reversed().thenComparing(Hit::element, Values::order);
 
@@ -37,6 +39,10 @@ public final class FullTextSearch {
   private final ParsedQuery query;
   private final List<TermQuery.Has> sought;
   private final TermScheme words;
+  private final List<FieldWords> wordsByField;
+  private final List<Corpus.Document> documents = new ArrayList<>();
+  private final Set<Object> elements = new HashSet<>();
+  private final Memory.Reservation memory;
 
   /** A vertex or an edge that matches. */
   public record Hit(Object element, float score) {}
@@ -49,8 +55,10 @@ public final class FullTextSearch {
         index.properties().stream()
             .map(execution.graph().draftCatalog().properties()::name)
             .toList();
-    query = ParsedQuery.of(text, fields, analyzer, execution::checkpoint);
-    sought = query.terms().leaves().toList();
+    query = new ParsedQuery(text, fields, analyzer, execution::checkpoint);
+    sought = query.terms.leaves().toList();
+    wordsByField = Stream.generate(FieldWords::new).limit(fields.size()).toList();
+    memory = execution.reserve();
     words = index.type().terms();
   }
 
@@ -61,29 +69,35 @@ public final class FullTextSearch {
 
   /** So many of the hits, best first. */
   public List<Hit> best(long most) {
-    List<Hit> hits;
-    try (Ranking ranking = new Ranking(execution, fields, index.type().analyzer())) {
-      List<Corpus.Sample> samples = new ArrayList<>();
-      List<Runnable> reads = new ArrayList<>();
-      for (Corpus corpus : Corpus.allOf(execution, index)) {
-        reads.add(() ->
-            corpus.forEachCandidate(
-                query.terms(),
-                candidate -> {
-                  if (hasTheTerms(candidate)) {
-                    ranking.add(candidate);
-                  }
-                }));
-        reads.add(() -> samples.add(corpus.sample()));
-      }
-      execution.sideBySide(1, reads);
-      samples.forEach(sample -> sample.documents().forEach(ranking::add));
-      hits = ranking.search(query.query(), populationBy(samples));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    List<Corpus.Sample> samples = new ArrayList<>();
+    List<Runnable> reads = new ArrayList<>();
+    for (Corpus corpus : Corpus.allOf(execution, index)) {
+      reads.add(
+          () -> corpus.forEachCandidate(query.terms, candidate -> add(candidate, query.terms)));
+      reads.add(() -> samples.add(corpus.sample()));
     }
+    execution.sideBySide(1, reads);
+    samples.forEach(
+        sample -> sample.documents().forEach(document -> add(document, TermQuery.all())));
+    Scoring.Score score =
+        new Scoring(
+                execution,
+                query,
+                Analyzers.named(index.type().analyzer()),
+                documents,
+                wordsByField,
+                populationBy(samples))
+            .of(query.query, 1);
     PriorityQueue<Hit> queue = new PriorityQueue<>(BEST_FIRST);
-    queue.addAll(hits);
+    for (int document = 0; document < documents.size(); document++) {
+      execution.checkpointAt(document);
+      documents.get(document).values().forEach(execution::checkpointIfLarge);
+      Hit hit = new Hit(documents.get(document).element(), score.of(document));
+      if (!Float.isNaN(hit.score)) {
+        queue.add(hit);
+      }
+    }
+    memory.release();
     List<Hit> best = new ArrayList<>();
     while (best.size() < most && !queue.isEmpty()) {
       execution.checkpointAt(best.size());
@@ -93,24 +107,49 @@ public final class FullTextSearch {
     return best;
   }
 
-  /** Which other rows storage proposes varies, so they must not count towards any score. */
-  private boolean hasTheTerms(Corpus.Document candidate) {
-    Set<TermQuery.Has> found = Collections.newSetFromMap(new IdentityHashMap<>(4));
+  /**
+   * Adds a document if it is new, and has some terms. Which other rows storage proposes varies, so
+   * they must not count towards any score.
+   */
+  private void add(Corpus.Document document, TermQuery needed) {
+    List<TermQuery.Has> found = new ArrayList<>(2);
+    long beforeBytes = wordBytes();
     for (int at = 0; at < fields.size(); at++) {
       int field = at;
-      if (candidate.has(field)) {
+      if (document.has(field)) {
         words.forEachTerm(
-            requireNonNull(candidate.values().get(field)),
+            requireNonNull(document.values().get(field)),
             (term, length) -> {
+              wordsByField.get(field).add(term, length);
               for (TermQuery.Has leaf : sought) {
-                if (leaf.field() == field && leaf.terms().match(term, length) == TermSet.MATCH) {
+                if (leaf.field() == field
+                    && leaf.terms().match(term, length) == TermSet.MATCH
+                    && !found.contains(leaf)) {
                   found.add(leaf);
                 }
               }
             });
       }
     }
-    return query.terms().holds(found::contains);
+    boolean kept =
+        needed.holds(found::contains)
+            && IntStream.range(0, fields.size()).anyMatch(document::has)
+            && elements.add(document.element());
+    wordsByField.forEach(field -> field.endDocument(kept));
+    memory.grow(wordBytes() - beforeBytes);
+    if (kept) {
+      documents.add(document);
+      memory.grow(
+          DOCUMENT_BYTES + Footprint.of(document.element()) + Footprint.of(document.values()));
+    }
+  }
+
+  private long wordBytes() {
+    long bytes = 0;
+    for (FieldWords field : wordsByField) {
+      bytes += field.memoryBytes();
+    }
+    return bytes;
   }
 
   /** About how many elements have each field. Zero if the samples hold them all. */

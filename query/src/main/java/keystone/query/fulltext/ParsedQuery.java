@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import keystone.model.KeystoneException;
 import keystone.model.search.TermPattern;
 import keystone.model.search.TermQuery;
 import keystone.model.search.TermSet;
@@ -15,28 +16,38 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
-/**
- * A query in Lucene's syntax.
- *
- * @param terms what every match has. It knows nothing of positions or of negation
- */
-record ParsedQuery(Query query, TermQuery terms) {
+/** A query in Lucene's syntax, and the terms that its parts ask for. */
+final class ParsedQuery {
+  final Query query;
+
+  /** What every match has. */
+  final TermQuery terms;
+
+  private final List<String> fields;
+  private final Runnable checkpoint;
+
+  /** The parser repeats a word for each field, and those repeats share one automaton. */
+  private final Map<String, TermSet> fuzzy = new HashMap<>();
+
   /** Refuses what is no query, or is past {@link BoundedQueryParser its limits}. */
-  static ParsedQuery of(String text, List<String> fields, String analyzer, Runnable checkpoint) {
+  ParsedQuery(String text, List<String> fields, String analyzer, Runnable checkpoint) {
+    this.fields = fields;
+    this.checkpoint = checkpoint;
     try {
-      Query query = new BoundedQueryParser(fields, analyzer, checkpoint).parse(text);
-      return new ParsedQuery(
-          query, new Translation(fields, checkpoint, new HashMap<>()).termsOf(query));
+      query = new BoundedQueryParser(fields, analyzer, checkpoint).parse(text);
+      terms = termsOf(query);
     } catch (ParseException | IllegalArgumentException e) {
       throw FullTextSearch.failure(String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     } catch (TooComplexToDeterminizeException _) {
@@ -44,83 +55,96 @@ record ParsedQuery(Query query, TermQuery terms) {
     }
   }
 
-  /** The parser repeats a word for each field, and those repeats share one automaton. */
-  private record Translation(List<String> fields, Runnable checkpoint, Map<String, TermSet> fuzzy) {
-    TermQuery termsOf(Query query) {
-      return switch (query) {
-        case BoostQuery boosted -> termsOf(boosted.getQuery());
-        case BooleanQuery clauses -> {
-          List<TermQuery> required = termsOf(clauses, BooleanClause.Occur.MUST);
-          yield required.isEmpty()
-              ? new TermQuery.AnyOf(termsOf(clauses, BooleanClause.Occur.SHOULD))
-              : new TermQuery.AllOf(required);
-        }
-        case org.apache.lucene.search.TermQuery word -> exactly(word.getTerm());
-        case PhraseQuery phrase ->
-            new TermQuery.AllOf(Stream.of(phrase.getTerms()).map(this::exactly).toList());
-        case PrefixQuery prefix ->
-            in(prefix.getField(), new TermSet.Prefix(bytesOf(prefix.getPrefix())));
-        case FuzzyQuery near ->
-            in(
-                near.getField(),
-                fuzzy.computeIfAbsent(near.toString(near.getField()), _ -> wordsNear(near)));
-        case AutomatonQuery pattern -> {
-          checkpoint.run();
-          Automaton words =
-              Operations.removeDeadStates(
-                  Operations.determinize(
-                      pattern.getAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-          yield words.getNumStates() == 0
-              ? TermQuery.none()
-              : in(pattern.getField(), new TermPattern(words, pattern.isAutomatonBinary()));
-        }
-        case MatchNoDocsQuery _ -> TermQuery.none();
-        default -> TermQuery.all();
-      };
-    }
+  /** What every match of a part has. That knows nothing of positions or of negation. */
+  TermQuery termsOf(Query part) {
+    return switch (part) {
+      case BoostQuery boosted -> termsOf(boosted.getQuery());
+      case BooleanQuery clauses -> {
+        List<TermQuery> required = termsOf(clauses, BooleanClause.Occur.MUST);
+        yield required.isEmpty()
+            ? new TermQuery.AnyOf(termsOf(clauses, BooleanClause.Occur.SHOULD))
+            : new TermQuery.AllOf(required);
+      }
+      case org.apache.lucene.search.TermQuery word -> exactly(word.getTerm());
+      case PhraseQuery phrase ->
+          new TermQuery.AllOf(Stream.of(phrase.getTerms()).map(this::exactly).toList());
+      case PrefixQuery prefix ->
+          in(prefix.getField(), new TermSet.Prefix(bytesOf(prefix.getPrefix())));
+      case FuzzyQuery near -> in(near.getField(), wordsNear(near.getTerm(), near.getMaxEdits()));
+      case AutomatonQuery pattern -> {
+        checkpoint.run();
+        Automaton words =
+            Operations.removeDeadStates(
+                Operations.determinize(
+                    pattern.getAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+        yield words.getNumStates() == 0
+            ? TermQuery.none()
+            : in(pattern.getField(), new TermPattern(words, pattern.isAutomatonBinary()));
+      }
+      case MatchNoDocsQuery _ -> TermQuery.none();
+      case MatchAllDocsQuery _ -> TermQuery.all();
+      default ->
+          throw KeystoneException.unsupported(
+              "A query whose analyzer puts several words in one place");
+    };
+  }
 
-    private List<TermQuery> termsOf(BooleanQuery query, BooleanClause.Occur occur) {
-      return query.clauses().stream()
-          .filter(clause -> clause.occur() == occur)
-          .sorted(Comparator.comparingInt(clause -> rankOf(clause.query())))
-          .map(clause -> termsOf(clause.query()))
-          .toList();
-    }
+  private List<TermQuery> termsOf(BooleanQuery clauses, BooleanClause.Occur occur) {
+    return clauses.clauses().stream()
+        .filter(clause -> clause.occur() == occur)
+        .map(BooleanClause::query)
+        .sorted(Comparator.comparingInt(ParsedQuery::rankOf))
+        .map(this::termsOf)
+        .toList();
+  }
 
-    /**
-     * A partition is left at the first part that it lacks, so cheap parts go first, and then rare
-     * ones.
-     */
-    private static int rankOf(Query query) {
-      return switch (query) {
-        case BooleanQuery clauses ->
-            clauses.clauses().stream().mapToInt(clause -> rankOf(clause.query())).max().orElse(0);
-        case FuzzyQuery near -> near.getMaxEdits() - near.getTerm().bytes().length;
-        case AutomatonQuery _ -> 0;
-        default -> Integer.MIN_VALUE;
-      };
+  /**
+   * From 0 to 1, for a word that matches a fuzzy one: the share of the shorter that needs no edit.
+   */
+  float likeness(FuzzyQuery near, BytesRef word) {
+    BytesRef sought = near.getTerm().bytes();
+    if (word.equals(sought)) {
+      return 1;
     }
+    float edits =
+        wordsNear(near.getTerm(), 1).match(word.bytes, word.length) == TermSet.MATCH ? 1 : 2;
+    return Math.max(
+        0,
+        1 - edits / Math.min(UnicodeUtil.codePointCount(word), UnicodeUtil.codePointCount(sought)));
+  }
 
-    private TermSet wordsNear(FuzzyQuery query) {
-      checkpoint.run();
-      return new TermPattern(
-          new LevenshteinAutomata(query.getTerm().text(), query.getTranspositions())
-              .toAutomaton(query.getMaxEdits()),
-          false);
-    }
+  /**
+   * A partition is left at the first part that it lacks, so cheap parts go first, and then rare
+   * ones.
+   */
+  private static int rankOf(Query part) {
+    return switch (part) {
+      case BooleanQuery clauses ->
+          clauses.clauses().stream().mapToInt(clause -> rankOf(clause.query())).max().orElse(0);
+      case FuzzyQuery near -> near.getMaxEdits() - near.getTerm().bytes().length;
+      case AutomatonQuery _ -> 0;
+      default -> Integer.MIN_VALUE;
+    };
+  }
 
-    private TermQuery exactly(Term term) {
-      return in(term.field(), new TermSet.Exact(bytesOf(term)));
-    }
+  private TermSet wordsNear(Term word, int edits) {
+    checkpoint.run();
+    return fuzzy.computeIfAbsent(
+        edits + word.text(),
+        _ -> new TermPattern(new LevenshteinAutomata(word.text(), true).toAutomaton(edits), false));
+  }
 
-    private TermQuery in(String field, TermSet terms) {
-      return fields.contains(field)
-          ? new TermQuery.Has(fields.indexOf(field), terms)
-          : TermQuery.none();
-    }
+  private TermQuery exactly(Term term) {
+    return in(term.field(), new TermSet.Exact(bytesOf(term)));
+  }
 
-    private static byte[] bytesOf(Term term) {
-      return BytesRef.deepCopyOf(term.bytes()).bytes;
-    }
+  private TermQuery in(String field, TermSet words) {
+    return fields.contains(field)
+        ? new TermQuery.Has(fields.indexOf(field), words)
+        : TermQuery.none();
+  }
+
+  private static byte[] bytesOf(Term term) {
+    return BytesRef.deepCopyOf(term.bytes()).bytes;
   }
 }

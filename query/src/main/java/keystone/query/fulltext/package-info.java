@@ -1,6 +1,6 @@
 /**
- * Full-text queries. Storage nodes find the rows that have the right terms, and Lucene then matches
- * and scores those here.
+ * Full-text queries. Storage nodes find the rows that have the right terms, which are matched and
+ * scored here.
  */
 @NullMarked
 package keystone.query.fulltext;
