@@ -2,6 +2,7 @@ package keystone.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import keystone.model.read.ReadSpec;
 import keystone.query.testing.MemoryDatabase;
@@ -9,6 +10,7 @@ import keystone.query.testing.MemoryGraph;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement reads little if any part of its pattern is a good start, and answers as without. */
@@ -67,6 +69,42 @@ final class ShortlistsTest {
     assertThat(outcome.rows()).hasSizeBetween(4, 5);
     assertThat(outcome.graph().reads())
         .anyMatch(read -> read instanceof ReadSpec.Expand hop && hop.farEnds() != null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          400   | MATCH (a:Item)-[r]->(b) WHERE a.id > 70 RETURN a.id, b.id ORDER BY a.id LIMIT 101
+          1500  | MATCH (a:Item) WHERE a.score % 10 = 3 RETURN a ORDER BY a.id DESC SKIP 5 LIMIT 20
+          20000 | MATCH (a:Item) WHERE a.rare % 500 = 3 RETURN a.id, a.score ORDER BY a.id LIMIT 19
+          400   | MATCH (a:Item) WHERE a.id < 30 OPTIONAL MATCH (a)<--(b) RETURN DISTINCT a.id AS id, b.id ORDER BY id LIMIT 50
+          50000 | UNWIND [1, 0] AS k MATCH (a:Item) WHERE a.score % 3 >= k RETURN a.id, k ORDER BY a.id LIMIT 9
+          40    | UNWIND [20, 5] AS low MATCH (a:Item) WHERE low <= a.id < low + 10 RETURN a.id SKIP 0
+          13000 | UNWIND [20, 5.5, null] AS low MATCH (a:Item) WHERE low <= a.id < low + 10 RETURN a.id SKIP 0
+          """)
+  void keysNarrowAScanWhoseRowsLaterStepsDrop(int mostRows, String text) {
+    MemoryDatabase.Outcome outcome = PLAIN.run(text);
+
+    assertThat(outcome.rows())
+        .isNotEmpty()
+        .isEqualTo(PLAIN.run("CYPHER disable=all " + text).rows());
+    assertThat(outcome.graph().rowsRead()).isLessThan(mostRows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (m:Hub) RETURN max(m.id) AS found",
+        "MATCH (m:Hub) RETURN min(m.id) AS found",
+        "UNWIND [0] AS low MATCH (m:Hub) WHERE m.id >= low RETURN m.id AS found"
+      })
+  void aVertexThatHasNoKeyYetIsNotOrderedByItsStandIn(String inner) {
+    String text =
+        "CREATE (n:Hub) WITH n CALL () { " + inner + " } SET n.id = found + 1 RETURN n.id";
+    assertThat(PLAIN.run(PLAIN.begin(), text, Map.of()).rows()).containsExactly(List.of(1L));
   }
 
   @Test

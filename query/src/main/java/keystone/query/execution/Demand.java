@@ -1,6 +1,8 @@
 package keystone.query.execution;
 
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,10 @@ public final class Demand {
     public static final int ANY_ORDER = -1;
     public static final FirstRows ONE = new FirstRows(_ -> 1, ANY_ORDER, false);
 
+    FirstRows withKeys(int slot, int vertexSlot) {
+      return slot == orderSlot ? new FirstRows(count, keysIn(vertexSlot), descending) : this;
+    }
+
     /** In place of an order's slot: the keys of the vertices in another. */
     public static int keysIn(int vertexSlot) {
       return ANY_ORDER - 1 - vertexSlot;
@@ -44,6 +50,8 @@ public final class Demand {
   private final BitSet least = new BitSet();
   private Duplicates duplicates;
   private @Nullable FirstRows firstRows;
+  private @Nullable FirstRows sortedRows;
+  private @Nullable Supplier<ToLongFunction<Execution>> sort;
   private boolean stopsEarly;
   private boolean ordered;
   private boolean paged;
@@ -165,6 +173,8 @@ public final class Demand {
   public void consumeAll(Duplicates tolerated) {
     tolerate(tolerated);
     firstRows = null;
+    sortedRows = null;
+    sort = null;
     stopsEarly = false;
   }
 
@@ -220,6 +230,29 @@ public final class Demand {
   public void keepOnly(FirstRows rows) {
     firstRows = rows;
     stopsEarly = rows.orderSlot() == FirstRows.ANY_ORDER;
+  }
+
+  /** For a sort that keeps only its first rows, and can be asked to count those that reach it. */
+  public void keepFirstOf(Supplier<ToLongFunction<Execution>> sorting, FirstRows rows) {
+    keepOnly(rows);
+    sort = sorting;
+    sortedRows = rows;
+  }
+
+  /** What the next sort keeps, whatever steps drop rows before it. */
+  public @Nullable FirstRows sortedRows() {
+    return sortedRows;
+  }
+
+  /** How many rows have reached that sort in a run. */
+  public ToLongFunction<Execution> watchSort() {
+    return Objects.requireNonNull(sort).get();
+  }
+
+  /** Notes that a slot holds the keys of the vertices in another. */
+  public void noteKeys(int slot, int vertexSlot) {
+    firstRows = firstRows == null ? null : firstRows.withKeys(slot, vertexSlot);
+    sortedRows = sortedRows == null ? null : sortedRows.withKeys(slot, vertexSlot);
   }
 
   /** For a step that may drop rows, so that no bound on its output bounds its input. */

@@ -205,6 +205,11 @@ public final class Entities {
     return replacements.original(vertex);
   }
 
+  /** Whether storage nodes know every vertex by its real key, and none by a stand-in. */
+  public boolean haveTheirKeys() {
+    return keyless.isEmpty();
+  }
+
   /** Storage nodes would test a stand-in as if it were the key. */
   void checkKeysCanBeTested(ReadSpec spec) {
     if (!keyless.isEmpty()

@@ -13,6 +13,7 @@ public final class Work {
   /** Reading a row costs about as much as passing it through this many steps. */
   private static final int STEPS_PER_READ = 4;
 
+  private @Nullable IdentityHashMap<Step, Long> inputs;
   private long steps;
   private long limit = Long.MAX_VALUE;
 
@@ -56,6 +57,12 @@ public final class Work {
   public Fund fundOf(Object trial) {
     funds = funds == null ? new IdentityHashMap<>() : funds;
     return funds.computeIfAbsent(trial, _ -> new Fund());
+  }
+
+  /** Adds to the rows that a step has been given, and returns them all. */
+  public long countInputOf(Step step, long rows) {
+    inputs = inputs == null ? new IdentityHashMap<>() : inputs;
+    return inputs.merge(step, rows, Long::sum);
   }
 
   public long rows() {

@@ -267,10 +267,15 @@ final class Predicates {
 
   /** The same for a scan of a label's vertices, but they stay pending. */
   List<PushedFilter> copyConstant(String node, int label) {
+    return copy(node, label, test -> isConstant(test.operand));
+  }
+
+  /** Some tests as filters for a scan of a label's vertices. They stay pending. */
+  List<PushedFilter> copy(String node, int label, Predicate<Test> allowed) {
     return pushableOn(node).stream()
         .filter(test ->
             (isStored(label, test.key) || builder.context.isKey(label, test.key))
-                && isConstant(test.operand))
+                && allowed.test(test))
         .map(test ->
             new PushedFilter(
                 isStored(label, test.key) ? builder.context.property(test.key) : null,

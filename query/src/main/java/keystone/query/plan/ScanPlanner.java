@@ -105,6 +105,8 @@ final class ScanPlanner {
       filters.add(new PushedFilter(null, onKey.comparison(), onKey.operand()));
     }
     PushedFilter join = takeJoin(node, key -> predicates.isStored(label, key));
+    List<PushedFilter> ranges =
+        predicates.copy(node, label, test -> PushedFilter.isRange(test.comparison()));
     String name =
         label <= Catalog.UNLABELLED ? node : node + ":" + context.catalog.labels().name(label);
     VertexRead read = builder.newRead(name, builder.newSlot());
@@ -112,7 +114,7 @@ final class ScanPlanner {
 
     builder.add(
         new ScanStep(
-            new ScannedVertices(label, read),
+            new ScannedVertices(label, read, ranges),
             join,
             compile(search),
             context.indexes(false, label, Index::ready)));

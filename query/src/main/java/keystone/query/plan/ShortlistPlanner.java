@@ -152,6 +152,7 @@ final class ShortlistPlanner {
     int label = predicates.labelOf(node);
     return builder.scope.has(node)
         || isNamed(node)
+        || SearchPlanner.find(context, predicates, node, false, label) != null
         || hasTest(
             node,
             key ->

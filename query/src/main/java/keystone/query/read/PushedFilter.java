@@ -27,6 +27,14 @@ public record PushedFilter(
     return comparison != Comparison.NOT_EQUAL && comparison != Comparison.IS_NULL;
   }
 
+  /** Whether the values that pass lie together in their order, on one side of the operand. */
+  public static boolean isRange(Comparison comparison) {
+    return switch (comparison) {
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, STARTS_WITH -> true;
+      default -> false;
+    };
+  }
+
   static List<Filter> resolve(List<PushedFilter> filters, Execution execution) {
     if (filters.isEmpty()) {
       return List.of();

@@ -49,6 +49,7 @@ public final class ScanStep extends StreamingStep {
   private boolean countOnly;
   private boolean stopsEarly;
   private boolean stable;
+  private @Nullable KeyOrderPages pages;
   private @Nullable EdgeTotal edges;
   private Demand.@Nullable FirstRows firstRows;
 
@@ -124,7 +125,17 @@ public final class ScanStep extends StreamingStep {
     stopsEarly = demand.stopsEarly();
     stable = demand.isStable() && outputs.length > 0;
     countOnly = outputs.length == 0 && demand.duplicates() == Demand.Duplicates.COUNTED;
+    Demand.FirstRows sorted = demand.sortedRows();
+    if (firstRows == null
+        && join == null
+        && search == null
+        && sorted != null
+        && isByKeys(sorted)
+        && scanned instanceof ScannedVertices vertices) {
+      pages = new KeyOrderPages(vertices.target().slot(), outputs, sorted, demand.watchSort());
+    }
     demand.mayDropRows();
+    scanned.ranges().forEach(range -> range.operand().require(demand));
     if (join != null) {
       join.operand().require(demand);
     }
@@ -158,13 +169,20 @@ public final class ScanStep extends StreamingStep {
         pairing = found -> search.partners(queries, found.column(searchSlot), execution);
       }
     }
-    int[] tokens = properties.tokens(execution, 0);
+    boolean keysHold = keysHold(execution);
+    filters.addAll(RowRanges.weakest(keysHold ? scanned.ranges() : List.of(), batch, execution));
+    Pairing chosen = pairing;
+    Sink paired = found -> pair(execution, batch, found, chosen, next);
+    if (pages != null && batch.size() == 1 && keysHold) {
+      return pages.run(
+          execution, (limit, found) -> read(execution, batch, filters, limit, found), paired);
+    }
     Limit limit =
         firstRows == null
             ? Limit.NONE
             : properties.limit(firstRows, firstRows.count().applyAsLong(execution), execution);
     if (limit.isBounded() && isByKeys(firstRows)) {
-      limit = new Limit(limit.rows(), Filter.KEY, limit.descending());
+      limit = keysHold ? new Limit(limit.rows(), Filter.KEY, limit.descending()) : Limit.NONE;
     }
     // A trial that got so many would be given up.
     boolean tried =
@@ -172,10 +190,15 @@ public final class ScanStep extends StreamingStep {
     limit = tried ? new Limit(execution.work().rowsLeft() + 1, Limit.ANY_ORDER, false) : limit;
     // Only a stable limit is on all of a node's partitions together. Keys never tie.
     boolean inOrder = tried || (stable && limit.orderBy() != Filter.KEY);
+    return read(execution, batch, filters, limit.withStable(inOrder), countOnly ? next : paired);
+  }
+
+  /** Gives what it finds or, if it only counts, the batch with its new weights. */
+  private boolean read(
+      Execution execution, Batch batch, List<Filter> filters, Limit limit, Sink next) {
+    int[] tokens = properties.tokens(execution, 0);
     try (Read read =
-        EdgesByEntry.open(
-            execution,
-            scanned.spec(execution, filters, limit.withStable(inOrder), tokens, countOnly))) {
+        EdgesByEntry.open(execution, scanned.spec(execution, filters, limit, tokens, countOnly))) {
       if (countOnly) {
         long[] count = Sweep.countByInput(read, 1);
         return Sweep.emitCounts(batch, new int[batch.size()], batch.weights(), count, next);
@@ -184,12 +207,20 @@ public final class ScanStep extends StreamingStep {
       for (int wanted = stopsEarly ? 1 : Batch.ROWS;
           sweep.advance(wanted);
           wanted = Math.min(Batch.ROWS, wanted * 4)) {
-        if (!pair(execution, batch, found(execution, sweep, tokens, batch), pairing, next)) {
+        if (!next.accept(found(execution, sweep, tokens, batch))) {
           return false;
         }
       }
       return true;
     }
+  }
+
+  /** Whether storage has the keys of one label, as the statement sees them. */
+  private boolean keysHold(Execution execution) {
+    return scanned instanceof ScannedVertices vertices
+        && vertices.label() >= 0
+        && execution.showsKey(vertices.label())
+        && execution.entities().haveTheirKeys();
   }
 
   private boolean isByKeys(Demand.@Nullable FirstRows first) {

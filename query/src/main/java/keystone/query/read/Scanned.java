@@ -15,6 +15,11 @@ public sealed interface Scanned permits ScannedVertices, ScannedEdges {
 
   List<PushedFilter> filters();
 
+  /** Tests whose operands differ from row to row, and which later steps make again. */
+  default List<PushedFilter> ranges() {
+    return List.of();
+  }
+
   /** Notes what later steps read besides properties, which are settled, and returns those slots. */
   int[] define(Demand demand);
 

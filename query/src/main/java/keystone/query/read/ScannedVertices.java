@@ -16,9 +16,12 @@ public final class ScannedVertices implements Scanned {
   private final int label;
   private final VertexRead target;
 
+  private final List<PushedFilter> ranges;
   private boolean verticesNeeded;
 
-  public ScannedVertices(int label, VertexRead target) {
+  /** Takes tests for {@link RowRanges}. */
+  public ScannedVertices(int label, VertexRead target, List<PushedFilter> ranges) {
+    this.ranges = ranges;
     this.label = label;
     this.target = target;
   }
@@ -82,6 +85,11 @@ public final class ScannedVertices implements Scanned {
       return "AllNodesScan";
     }
     return indexed ? "NodeIndexSeek" : "NodeByLabelScan";
+  }
+
+  @Override
+  public List<PushedFilter> ranges() {
+    return ranges;
   }
 
   int label() {

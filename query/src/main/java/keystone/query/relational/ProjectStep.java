@@ -55,13 +55,8 @@ public final class ProjectStep extends StreamingStep {
         items.remove(i);
         continue;
       }
-      Demand.FirstRows first = demand.firstRows();
-      if (first != null
-          && first.orderSlot() == item.slot()
-          && item.value() instanceof KeyOf(int vertices)) {
-        demand.keepOnly(
-            new Demand.FirstRows(
-                first.count(), Demand.FirstRows.keysIn(vertices), first.descending()));
+      if (item.value() instanceof KeyOf(int vertices)) {
+        demand.noteKeys(item.slot(), vertices);
       }
       Demand.Needs needs = demand.include(item.value(), onlyLeast);
       if (!needs.subquery()) {

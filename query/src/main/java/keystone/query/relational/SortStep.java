@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import keystone.model.column.Column;
 import keystone.model.value.Values;
 import keystone.query.batch.Batch;
@@ -26,6 +27,7 @@ public final class SortStep implements Step {
   private final List<Key> keys;
   private final boolean mayTie;
   private final String details;
+  private boolean isWatched;
   private int[] kept = {};
   private Demand.@Nullable FirstRows firstRows;
 
@@ -55,8 +57,14 @@ public final class SortStep implements Step {
     }
     if (firstRows != null) {
       Key key = keys.getFirst();
-      demand.keepOnly(new Demand.FirstRows(firstRows.count(), key.slot(), key.descending()));
+      demand.keepFirstOf(
+          this::watch, new Demand.FirstRows(firstRows.count(), key.slot(), key.descending()));
     }
+  }
+
+  private ToLongFunction<Execution> watch() {
+    isWatched = true;
+    return execution -> execution.work().countInputOf(this, 0);
   }
 
   @Override
@@ -69,6 +77,9 @@ public final class SortStep implements Step {
 
       @Override
       public boolean accept(Batch batch) {
+        if (isWatched) {
+          execution.work().countInputOf(SortStep.this, batch.size());
+        }
         buffer.add(batch);
         if (buffer.size() > trimAt) {
           Batch all = buffer.take();
