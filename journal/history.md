@@ -68,7 +68,9 @@ One run of `churn` at `--size 0.2 --memory-percent 70`, with 1,000 traversals an
 Spills outnumber epochs because such small partitions flush every few seconds. A replay of many minutes, and the archive of a cluster of
 over 30 nodes, have not been run.
 
-## Not built
+## Not built at the time
+
+[The change feed](change-feed.md), [a rebuild and a restore into more partitions](rebuild-and-resume.md) came later.
 
 - Rebuilding one lost partition. The archive stops while a partition is down, so the other partitions' later writes are only in their logs
   and spills, and a restore leaves them out.
