@@ -80,4 +80,6 @@ cores, are the next things to try.
 ## Not examined
 
 Two of eight nodes stood still for 60 ms in every 80, for 15 s, at size 2 on a quiet host. The first three seconds' p99 were 1,065, 264 and 110 ms, and the rest were
-within 66. That run was still warming up, and had refused 675 requests in its last step of that. A kill of every process was not run.
+within 66. That run was still warming up, and had refused 675 requests in its last step of that.
+
+Every process was killed only once, at 1,500 a second on the overloaded machine. `up` took 57 s there, which says nothing of a quiet one.
