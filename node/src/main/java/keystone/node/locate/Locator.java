@@ -143,7 +143,8 @@ public final class Locator {
             ? old
             : new ValueTable(arc, agent.image().partitionCount());
     growing = table;
-    BooleanSupplier goesOn = () -> arcFor(index) != null && makeRoom(index);
+    long roomBytes = limitBytes - memoryBytes() + bytesOf(index);
+    BooleanSupplier goesOn = () -> arcFor(index) != null && fitIn(roomBytes, index);
     boolean complete = gatherer.new Round(index, table, requireNonNull(newest), goesOn).run();
     if (complete) {
       tables.put(index, table);
@@ -154,11 +155,11 @@ public final class Locator {
   }
 
   /** Gives up the index's old table if need be, and after that some of its arc. */
-  private boolean makeRoom(int index) {
-    if (memoryBytes() > limitBytes) {
+  private boolean fitIn(long roomBytes, int index) {
+    if (bytesOf(index) > roomBytes) {
       tables.remove(index);
     }
-    if (memoryBytes() <= limitBytes) {
+    if (bytesOf(index) <= roomBytes) {
       return true;
     }
     fewerCopies.put(index, copiesFor(index) - 1);
@@ -181,7 +182,15 @@ public final class Locator {
   }
 
   private long memoryBytes() {
-    return Stream.concat(tables.values().stream(), Stream.ofNullable(growing))
+    return bytesWithGrowing(tables.values().stream());
+  }
+
+  private long bytesOf(int index) {
+    return bytesWithGrowing(Stream.ofNullable(tables.get(index)));
+  }
+
+  private long bytesWithGrowing(Stream<ValueTable> some) {
+    return Stream.concat(some, Stream.ofNullable(growing))
         .distinct()
         .mapToLong(ValueTable::memoryBytes)
         .sum();

@@ -16,6 +16,8 @@ import keystone.store.segment.ListTag;
  * transactions. Every locator asks, so they are kept sorted. One thread at a time may call.
  */
 public final class UnflushedFingerprints {
+  private static final int EMPTY_BYTES = 100;
+
   private final MemoryTable table;
   private final Index index;
   private final SortedRuns fingerprints = new SortedRuns(Fingerprints.MAX_PARTIAL, () -> {});
@@ -52,6 +54,6 @@ public final class UnflushedFingerprints {
 
   /** Any thread may ask. */
   public long memoryBytes() {
-    return fingerprints.memoryBytes();
+    return EMPTY_BYTES + fingerprints.memoryBytes();
   }
 }

@@ -37,6 +37,9 @@ public final class PartitionView {
 
   private static final AtomicLong STAMPS = new AtomicLong();
 
+  /** Such a table is cheaper to read again than to keep something for, once for each index. */
+  private static final int SMALL_TABLE_BYTES = 2048;
+
   private final long stamp = STAMPS.incrementAndGet();
   private final MemoryTable memory;
   private final long snapshotVersion;
@@ -251,7 +254,9 @@ public final class PartitionView {
 
   /** What the memory table gives an index's locators. Call it on the store's worker. */
   public UnflushedFingerprints unflushedFingerprints(Index index) {
-    return fingerprints.computeIfAbsent(index.id(), _ -> new UnflushedFingerprints(memory, index));
+    return memory.end() < SMALL_TABLE_BYTES
+        ? new UnflushedFingerprints(memory, index)
+        : fingerprints.computeIfAbsent(index.id(), _ -> new UnflushedFingerprints(memory, index));
   }
 
   /** What its references to index files, and readers' searches of its table, take. Any thread. */

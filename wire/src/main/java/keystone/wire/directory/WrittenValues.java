@@ -1,6 +1,7 @@
 package keystone.wire.directory;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -24,8 +25,10 @@ public final class WrittenValues {
   public static List<Listing> madeBy(Map<Integer, List<Change>> shares, Catalog catalog) {
     List<Listing> made = new ArrayList<>(0);
     int room = MAX_LISTED;
+    long written = tokenMask(shares.values());
     for (Index index : catalog.indexes()) {
-      Listing listing = index.selective() ? madeBy(shares, index, room) : null;
+      boolean concerned = index.selective() && (written & 1L << index.labelOrType()) != 0;
+      Listing listing = concerned ? madeBy(shares, index, room) : null;
       if (listing != null) {
         made.add(listing);
         room = Math.max(0, room - listing.weight());
@@ -40,6 +43,25 @@ public final class WrittenValues {
 
   public static int partitionOf(long value) {
     return (int) (value >>> (Fingerprints.BITS + 1));
+  }
+
+  /**
+   * A bit for each label and type that the changes may write, so that most indexes cost nothing.
+   */
+  private static long tokenMask(Collection<List<Change>> shares) {
+    long mask = 0;
+    for (List<Change> share : shares) {
+      for (Change change : share) {
+        mask |=
+            change instanceof Change.AttachSegment
+                ? -1
+                : 1L
+                    << (change instanceof Change.EdgeChange half
+                        ? half.type()
+                        : change.vertex().label());
+      }
+    }
+    return mask;
   }
 
   private static @Nullable Listing madeBy(
