@@ -7,11 +7,6 @@ import java.util.Objects;
 
 /** A reusable permutation of row numbers. */
 public final class RowOrder {
-  /** From so many rows, a pass for each digit of the keys is quicker than comparing them. */
-  private static final int RADIX_SORT_ROWS = 1024;
-
-  private static final int DIGIT_BITS = 11;
-
   private int[] rows = IntArrays.EMPTY_ARRAY;
   private long[] packed = LongArrays.EMPTY_ARRAY;
 
@@ -54,42 +49,15 @@ public final class RowOrder {
       LongArrays.quickSortIndirect(rows, keys, 0, count);
       return rows;
     }
-    // Key and row number fit in one long.
+    // Key and row number fit in one long, and the JDK sorts those with vector instructions.
     packed = LongArrays.grow(packed, count, 0);
     for (int row = 0; row < count; row++) {
       packed[row] = (keys[row] - min) << rowBits | row;
     }
-    if (count < RADIX_SORT_ROWS) {
-      Arrays.sort(packed, 0, count);
-    } else {
-      radixSort(count, rowBits, rowBits + Bits.width(max - min));
-    }
+    Arrays.sort(packed, 0, count);
     for (int i = 0; i < count; i++) {
       rows[i] = (int) (packed[i] & Bits.mask(rowBits));
     }
     return rows;
-  }
-
-  /**
-   * Unlike a library's, it skips the row numbers, which are in order, and the bits above the keys.
-   */
-  private void radixSort(int count, int fromBit, int toBit) {
-    int mask = (1 << DIGIT_BITS) - 1;
-    long[] target = new long[count];
-    for (int shift = fromBit; shift < toBit; shift += DIGIT_BITS) {
-      long[] source = packed;
-      int[] next = new int[mask + 2];
-      for (int i = 0; i < count; i++) {
-        next[((int) (source[i] >>> shift) & mask) + 1]++;
-      }
-      for (int digit = 0; digit < mask; digit++) {
-        next[digit + 1] += next[digit];
-      }
-      for (int i = 0; i < count; i++) {
-        target[next[(int) (source[i] >>> shift) & mask]++] = source[i];
-      }
-      packed = target;
-      target = source;
-    }
   }
 }
