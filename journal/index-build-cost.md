@@ -13,8 +13,8 @@ A million vertices in 1,024 partitions on three new nodes took 50, 10.5 and 7.2 
 | Compiler threads | About 85% | 35% |
 | The job that reads, sorts and writes | 1.4% | 12% |
 
-So no change to the job can meet Neo4j's 13, 7.5 and 5.0 s, which were not measured again. **That target is still missed in new processes.** Compiling
-early is what lets a node take load soon after its start, and was left alone.
+So no change to the job can meet Neo4j's 13, 7.5 and 5.0 s, which were not measured again. **That target is still missed in new processes.** Once nodes
+[optimized later](stalls.md), the three builds took 28, 12.5 and 10.3 s, in one run.
 
 ## A large build is the rows
 
@@ -22,12 +22,12 @@ The worker's CPU for each row, in nanoseconds, for a resident segment of 500,000
 
 | Values | Before | After |
 |---|---|---|
-| Emails | 2,140 to 2,220 | 1,140 to 1,160 |
-| 1,000 integers, from records | 235 | 274 |
-| 40-bit integers, from records | 410 | 434 |
+| Emails | 2,140 to 2,220 | 1,100 to 1,270 |
+| 1,000 integers, from records | 235 | 287 |
+| 40-bit integers, from records | 410 | 342 |
 
 Strings were sorted by comparing boxed values, and hashed in sorted order, with cache misses at each step. They are now sorted by six characters at a time, as
-numbers, and hashed as they lie. The two were not measured apart. A radix sort of integers gained nothing here, where the JDK sorts with AVX-512. It was not timed
+numbers, and hashed as they lie. The two were not measured apart. The code for integers is unchanged, so their rows show the noise. A radix sort gave them 274 and 434: it gained nothing here, where the JDK sorts with AVX-512. It was not timed
 on a processor without that, and was taken out again: [the patch](radix-sort.patch).
 
 ## On many machines it is the pace

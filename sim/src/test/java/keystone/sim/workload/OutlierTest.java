@@ -99,13 +99,23 @@ class OutlierTest {
   @Test
   void aProxyLoadsAnothersFilterAndAddsWhatWasWrittenMeanwhile() {
     learn(FLAGS);
+    boolean[] mayLoad = {false};
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, message) -> {
+          cluster.messages.add(message);
+          return mayLoad[0]
+              || !(message instanceof FilterPoll.Reply reply && reply.toLoad() != null);
+        });
     cluster.run(1, "MATCH (a:Account {id: 1}) SET a.flagged = true");
     assertThat(cluster.run(0, FLAGS)).isEqualTo("[7, 600, 600]");
     cluster.messages.clear();
     cluster.runUntil(() ->
         cluster.messages.stream()
-            .anyMatch(sent -> sent instanceof FilterPoll poll && poll.uploaded() != null));
-    cluster.run(1, "MATCH (a:Account {id: 2}) SET a.flagged = true");
+            .anyMatch(sent -> sent instanceof FilterPoll.Reply reply && reply.toLoad() != null));
+    cluster.run(0, "MATCH (a:Account {id: 2}) SET a.flagged = true");
+    mayLoad[0] = true;
     cluster.simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(cluster.messages).noneMatch(OutlierTest::isScan);
