@@ -156,11 +156,12 @@ async function followsTheUsers() {
     `CALL keystone.setUser('ana', {password: '${PASSWORD}', team: 'fraud', labels: ['Account']})`,
   );
 
+  assert.match(await run("MATCH (d:Device) RETURN d"), /^1 row/);
   await page.click("#sign-out");
   await signIn("ana", PASSWORD);
   await shows("#user", /^ana$/);
   assert.match(await run("MATCH (a:Account) RETURN a"), /^2 rows/);
-  assert.match(await run("MATCH (d:Device) RETURN d"), /may not touch/);
+  assert.match(await run("MATCH (d:Device) RETURN d"), /^0 rows/);
   assert.match(await run("CREATE (:Account)"), /may not write/);
   await shows("#teams", "fraud");
   assert.equal(await page.locator("#teams tbody tr").count(), 1);
