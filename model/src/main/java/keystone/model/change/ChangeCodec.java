@@ -39,7 +39,7 @@ public final class ChangeCodec {
   }
 
   public static List<Change> readAll(ByteReader in) {
-    int count = in.readCount();
+    int count = readHead(in);
     if (count <= 1) {
       return count == 0 ? List.of() : List.of(read(in));
     }
@@ -55,11 +55,16 @@ public final class ChangeCodec {
 
   /** Whether encoded changes begin with a {@link Change.Capture}. It decodes none of them. */
   public static boolean startWithCapture(ByteReader in) {
-    if (in.readCount() == 0) {
+    if (readHead(in) == 0) {
       return false;
     }
     VertexId _ = VertexId.read(in);
     return in.readByte() == CAPTURE;
+  }
+
+  /** Reads what comes before the first change, and returns how many there are. */
+  private static int readHead(ByteReader in) {
+    return in.readCount();
   }
 
   public static void write(ByteWriter out, Change change) {
