@@ -50,6 +50,7 @@ product as it is now.
 | [directory-restarts](directory-restarts.md) | Readmitting a member whose disk may be old |
 | [slow-leader](slow-leader.md) | Replacing a slow or lossy leader, what an election and the directory cost, and getting a version in one round trip |
 | [wide-directory](wide-directory.md) | The leader's loop at 1,000 nodes and 200 proxies, thresholds that were counts, and why an election moved partitions |
+| [directory-cost](directory-cost.md) | Fewer hand-offs in Raft, fewer entries and cheaper syncs |
 
 ## Storage
 
@@ -75,6 +76,13 @@ product as it is now.
 | [bucket-lease](bucket-lease.md) | One lease on the bucket, and what its checks cost |
 | [merges-in-steps](merges-in-steps.md) | Merges that take many jobs: a cursor in the manifest, runs of segments, and supernodes |
 | [deep-partitions](deep-partitions.md) | Index builds and moves beside large partitions |
+| [window-layout](window-layout.md) | Why the window stays a stack of segments, and windows that fit only in part |
+| [swapping](swapping.md) | Unflushed writes move to the local disk |
+| [locators](locators.md) | Lookups by value that ask two nodes |
+| [shared-builds](shared-builds.md) | Work that each proxy repeated, or one did alone |
+| [index-build-cost](index-build-cost.md) | Where an index build's time goes |
+| [counts-and-keys](counts-and-keys.md) | Counts, small labels and ranges of keys without a scan |
+| [search-indexes](search-indexes.md) | Three kinds of index as one inverted file |
 
 ## Cypher
 
@@ -92,6 +100,9 @@ product as it is now.
 | [dynamic-labels](dynamic-labels.md) | Labels from a row, by planning the clause for each combination of names |
 | [connectors](connectors.md) | Spark's pages, the Parquet export, and APOC |
 | [rings](rings.md) | Pruning quantified patterns with `all`, `allReduce` and `ACYCLIC` |
+| [shortlists](shortlists.md) | Choosing a start as the query runs |
+| [constraint-kinds](constraint-kinds.md) | Existence, type and unique edges, and merging vertices |
+| [projected-graphs](projected-graphs.md) | Where a projected graph lives |
 
 ## Load and CPU
 
@@ -114,6 +125,8 @@ product as it is now.
 | [packet-gaps](packet-gaps.md) | Why pacing did not engage on real machines, gaps between packets, and relayed writes |
 | [concurrency-limit](concurrency-limit.md) | A limit on running statements that follows the least wait |
 | [writes-without-room](writes-without-room.md) | Refusing a write when flushes are stalled, and why they do not spill to disk |
+| [stalls](stalls.md) | How one pause became a collapse on 8 cores |
+| [serving-through-trouble](serving-through-trouble.md) | Overloads, scans and outages of the bucket |
 
 ## Operations
 
@@ -127,6 +140,10 @@ product as it is now.
 | [history](history.md) | Checkpoints and the archive |
 | [web-access](web-access.md) | WebSocket and the Query API, and other sites' pages |
 | [packaging](packaging.md) | A chart that is tested without Kubernetes, and the bucket's addresses |
+| [change-feed](change-feed.md) | Where earlier rows come from, and what the feed costs |
+| [rebuild-and-resume](rebuild-and-resume.md) | Rebuilding a partition, and copies that resume |
+| [privileges](privileges.md) | Hiding parts of the graph below the executor |
+| [sign-on-and-audit](sign-on-and-audit.md) | Tokens, the audit log, and asking every proxy |
 
 ## Testing and measuring
 
@@ -152,6 +169,7 @@ product as it is now.
 | [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
 | [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
+| [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |
 
 ## Designs that lost
 
@@ -174,6 +192,11 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [wide-tail.patch](wide-tail.patch) | `80b78e60` | Switches that turn while a cluster serves, and a timer for each stage | [wide-tail](wide-tail.md) |
 | [wide-causes.patch](wide-causes.patch) | `18ada371` | Switches for hedging, sockets and priorities, and a log of stalls | [wide-causes](wide-causes.md) |
 | [packet-gaps-switches.patch](packet-gaps-switches.patch), [group-commit.patch](group-commit.patch) | See its entry | Switches for the gaps, and commits that wait for each other | [packet-gaps](packet-gaps.md) |
+| [fewer-raft-wake-ups.patch](fewer-raft-wake-ups.patch) | `18ada371` | Fewer hand-offs in Raft | [directory-cost](directory-cost.md) |
+| [window-table.patch](window-table.patch) | See its entry | One table for the recent window | [window-layout](window-layout.md) |
+| [stall-switches.patch](stall-switches.patch) | `a34b537b` | Switches for the causes of stalls | [stalls](stalls.md) |
+| [radix-sort.patch](radix-sort.patch) | See its entry | Sorting index entries by radix | [index-build-cost](index-build-cost.md) |
+| [ranking-by-lucene-index.patch](ranking-by-lucene-index.patch) | See its entry | Scoring hits through an index of them | [search-indexes](search-indexes.md) |
 | [flush-at-once.patch](flush-at-once.patch) | See its entry | Sending each Bolt reply at once | [request-path](request-path.md) |
 
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`

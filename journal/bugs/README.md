@@ -211,3 +211,6 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A merge went on without one of its inputs](merge-lost-a-claimed-input.md), which was never released
 - [A write gave up just as the lock that it had waited for was released](found-write-gives-up-as-its-wait-ends.md)
 - [The JDK's compiler lost an object, so a seed replayed differently](found-seed-replays-differently.md)
+- [A moved installation did not start](moved-installation-does-not-start.md)
+- [`PROFILE` counted matches of hidden values](profile-counted-hidden-matches.md), which was never released
+- [A resumed build of a constraint skipped partitions](resumed-constraint-build-skipped-partitions.md), which was never released

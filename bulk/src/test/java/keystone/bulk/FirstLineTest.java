@@ -1,8 +1,10 @@
 package keystone.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +128,14 @@ final class FirstLineTest extends ImportFixture {
   void aFirstColumnIsNoKeyUnaskedBesideOneThatIsNamedSo(String header) throws IOException {
     assertRefusalOf(header + "\n500,C1\n900,C2\n")
         .contains("--nodes A." + header.split(",", -1)[1]);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aFirstRowThatReadsAsAHeaderIsNotLost() throws IOException {
+    int vertices = graphOf("id,noun\nrun,verb\nred,adjective\n").size();
+    assertThat(vertices).isIn(2, 3);
+    assumeTrue(vertices == 3, "Known issue: the first row is taken for the header");
   }
 
   @Test
