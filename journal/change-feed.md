@@ -4,7 +4,7 @@
 
 A team could not get changes out of the graph. Polling by time had lost 18 of 5,509 writes, and sees no deletes. The archive already had every
 prepare in the bucket, but not what a consumer needs: a blind write does not know its row's earlier values, a deleted edge's change has no
-properties, and no half of an edge knows its ends' second labels. [The protocol](../docs/protocol.md#the-change-feed) has the rules.
+properties, and no half of an edge knows its ends' second labels. [The protocol](../docs/protocol/history.md#the-change-feed) has the rules.
 
 ## Decisions
 

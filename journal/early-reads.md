@@ -1,7 +1,7 @@
 # Reads that start before their version
 
 A traversal waited for a tick and then for each hop in turn. Even with T4 the tick is one round trip, after a wait for the tick before it. The rule that removes it is
-[T7](../docs/protocol.md#speculative-reads).
+[T7](../docs/protocol/optimisations.md#speculative-reads).
 
 ## Options
 

@@ -4,7 +4,7 @@
 
 The bucket held segments, but no manifest or catalog. Losing the directory's disks left objects that nothing could open, and a backup, which
 one process copies, lost every write since it was taken. The aim was a restore to any second from the bucket alone, with no change to how a
-write is prepared, replicated or committed. [The protocol](../docs/protocol.md#history) has the rules that were built.
+write is prepared, replicated or committed. [The protocol](../docs/protocol/history.md) has the rules that were built.
 
 ## What was planned, and what was built instead
 

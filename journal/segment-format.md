@@ -159,7 +159,7 @@ A newer segment hides a row of an older one with a new row or a tombstone. An ed
 is its lists' counts minus its tombstones.
 
 The memory table has one writer, and readers take no lock. A pending transaction is an entry without a version.
-[Conflicts](../docs/protocol.md#conflicts) are checked against this table alone.
+[Conflicts](../docs/protocol/writes.md#conflicts) are checked against this table alone.
 
 A long list is read as follows.
 

@@ -2,7 +2,7 @@
 
 In release 0.1.0 a transfer took a version (two round trips), checked that its two vertices exist (one), prepared (two) and committed (two): eight with the
 client's own, and 12 messages between the proxy and storage nodes. Through `executeQuery` it took nine. The rules that shorten it are W11 and W12 in
-[the protocol](../docs/protocol.md#speculative-writes).
+[the protocol](../docs/protocol/optimisations.md#speculative-writes).
 
 ## Premises
 

@@ -249,7 +249,7 @@ the smallest first:
 2. Copies that this node serves.
 3. Standbys that are being read anyway.
 4. Standbys that are next in line to serve, up to 85%. Their windows go ahead of their old segments' footers.
-5. Other standbys, and segments that only a [long read](../docs/protocol.md#long-reads) still needs.
+5. Other standbys, and segments that only a [long read](../docs/protocol/reads.md#long-reads) still needs.
 
 A node saves each partition's heat every 15 s, and uses it after a restart. A cached list takes about 16 bytes beside its own. A read
 that misses fetches everything that it lacks in one round, and then resumes at the vertices that missed. It holds what it fetched until it
