@@ -170,6 +170,7 @@ product as it is now.
 | [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
 | [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |
+| [newcomer-read](newcomer-read.md) | Where a reader new to the code stumbled |
 
 ## Designs that lost
 
