@@ -18,7 +18,7 @@ the scan. A quarter of those transactions wrote first. A consumer applied the fe
 | Promise | Check |
 |---|---|
 | Acknowledged writes survive, also when swapped out | No counter is below its last acknowledgement, and the scan equals the model |
-| Locators, composite indexes and unique edges change no answer | `=` and `IN` against the scan. `PROFILE` showed that most lookups asked one or two nodes, but for the last run |
+| Locators, composite indexes and unique edges change no answer | `=` and `IN` against the scan. `PROFILE` showed that most lookups asked one or two nodes, except in run 7113 |
 | Counts, small labels, ranges and pages of keys are exact | Against the scan, with integer and string keys |
 | Filters of outliers change no answer | Traversals that test a flag, against the scan or the acknowledged writes |
 | Text, full-text and point indexes are exact, with own writes | Against the scan |
@@ -48,21 +48,29 @@ the scan. A quarter of those transactions wrote first. A consumer applied the fe
 | | The same | `22c4b910` killed 15% into a constraint's build. The feed in `DIFF`, with odd values, batches and a staged delete of 112,500 unique edges | Passed |
 | 7112 | `0694c4cf` | As 7106, with pages by key behind hops and bounds from earlier rows: 1,028 statements. Then ten kinds of write before such a page | Passed |
 | 7113 | The same | Random faults: 14 faults, 1,082 commits, 4,499 answers, 8,489 events | Passed. One read failed as outdated |
+| 1 to 16 | The same | The simulator | Passed |
+| 7114 | `3760d8a6` | Random faults: 11 faults, 4,199 commits, 9,500 answers, 26,909 events | Passed. One import was refused, and loaded nothing |
+| 7115 | The same | Another checker, which takes back unsynced writes: 10 losses of power, 501,744 bytes taken back, 8,349 requests served | **Failed one check of 34, of availability.** Nothing was lost or wrong |
+
+In 7115, every process was twice started at once, on six cores that were 98% busy, from a build without the start-up cache. One proxy then began
+to listen 10.3 s after its start the first time, and about as late the second. So it refused 11 connections after the promised 10 s. The run
+was not repeated, and nothing shows whether a start has become slower.
 
 ## Seen, and left
 
 - In 7111, four writes were refused for lack of room about 10 s after the bucket came back, around a node's restart. Far less had been
   written than swap space holds. The cause was not found.
+- The import of 7114 blamed "the first `CALL { } IN TRANSACTIONS`", though none ran. The likely cause was the first reuse of a deleted key in a transaction.
 - Whoever sees an event sees its transaction's metadata, another team's idempotency key included. The manual says so.
 - Restoring from a bucket whose only backup is unfinished says that it holds no history, and suggests checking its name.
 - A user who may change one property of a composite constraint can learn from a refusal that the hidden one equals another element's.
 
-Not checked: power loss, on which the logs' new preallocation bears; a full disk while swapping; more than five nodes or two proxies;
+Not checked: a full disk while swapping; more than five nodes or two proxies;
 whether a given filter of outliers was loaded or built; a backup killed while it copies; full-text scores against Neo4j's; single sign-on and the audit's rules.
 
 ## Existing tests that changed
 
-Every changed or removed line of an existing test was read, up to `0694c4cf`. These are less strict:
+Every changed or removed line of an existing test was read, up to `3760d8a6`. These are less strict:
 
 | Test | What it no longer checks | Verdict |
 |---|---|---|
