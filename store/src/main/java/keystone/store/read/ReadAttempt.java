@@ -166,7 +166,7 @@ final class ReadAttempt {
     int wantedBefore = fetches.wantedCount();
     long bytesBefore = context.replyBytes;
     byte[] within = target == request.cursor().target() ? request.cursor().within() : AT_START;
-    Position start = within.length > 1 ? Position.decode(within) : null;
+    Position start = within.length > (isStableScan ? 1 : 0) ? Position.decode(within) : null;
     Throwable failure;
     try {
       failure = readSteps(partition, view.seenBy(context.visibility), target, start);
