@@ -65,6 +65,10 @@ Other changes then shifted that test's timing, and its paused node gave a second
 weighed a wait of one lapse's length, and then waited a quarter and 25 ms longer. It now weighs the wait that it really takes, which is a quarter longer
 and at least 25 ms.
 
+That went too far for wide clusters. Later, `NoisyRunTest` had three benchings among 48 nodes where it allows two, for lapses of 172 and 186 ms against
+a patience of 169, among others. A lapse's length is known only to within 25 ms. So those are added again wherever they cost a lasting fault less than one remedy
+does: above 15 nodes, and for elections. The run [on 96 machines](wide-with-faults.md) was made without this.
+
 A cluster with no lapses now waits those 25 ms too. In six seeds of that test, six healthy nodes had been benched for lapses of 0 to 29 ms. On four real nodes near
 their peak, such a benching for one pause of 30 to 60 ms cost seconds. A real fault in a quiet cluster pays 25 ms more for this.
 

@@ -94,16 +94,22 @@ public final class Judge {
   public static long patienceNanos(Remedy remedy, int peers, long[] lapsesNanos) {
     int faultWeight =
         Math.max(Thresholds.LEAST_FAULT_WEIGHT, remedy.faultWeight() / Math.max(1, peers));
+    // A lapse is reported only once in a margin. Allow for that where it is cheaper than a remedy.
+    long slackNanos =
+        faultWeight * WRITE_MARGIN_NANOS < remedy.costNanos() ? WRITE_MARGIN_NANOS : 0;
     long bestNanos = 0;
     long leastHarmNanos = Long.MAX_VALUE;
     long waitedOutNanos = 0;
     int waitedOut = 0;
     for (int i = -1; i < lapsesNanos.length; i++) {
-      // The next of its kind may be a little longer, and is reported only once in a margin.
+      // The next of its kind may be a little longer.
       long waitNanos =
           i < 0
               ? remedy.leastPatienceNanos()
-              : Math.clamp(lapsesNanos[i] * 5 / 4, WRITE_MARGIN_NANOS, remedy.mostPatienceNanos());
+              : Math.clamp(
+                  lapsesNanos[i] * 5 / 4 + slackNanos,
+                  WRITE_MARGIN_NANOS,
+                  remedy.mostPatienceNanos());
       while (waitedOut < lapsesNanos.length && lapsesNanos[waitedOut] < waitNanos) {
         waitedOutNanos += lapsesNanos[waitedOut++];
       }

@@ -66,10 +66,10 @@ final class JudgeTest {
   @CsvSource({
     "0, 20, 25",
     "1, 60, 25",
-    "5, 40, 50",
+    "5, 40, 75",
     "5, 200, 25",
-    "50, 200, 250",
-    "50, 800, 1000",
+    "50, 200, 275",
+    "50, 800, 1025",
     "500, 1900, 25"
   })
   void lapsesAreWaitedOutIfTheyAreCommonAndCostLessThanABenching(
@@ -81,7 +81,7 @@ final class JudgeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 125", "true, 25"})
+  @CsvSource({"false, 150", "true, 25"})
   void onlyLapsesThatEndByThemselvesEarnPatience(boolean cutShort, long expectedMillis) {
     Lapses lapses = new Lapses(Thresholds.BENCHING);
     for (int peer = 0; peer < 24; peer++) {
