@@ -103,7 +103,9 @@ final class ReplannedPagesTest {
     cluster.run(0, "CALL db.awaitIndexes()");
     String match = "MATCH (:A {g: 1})-[r%s]->(:B {code: 103}) RETURN r";
     assertThat(planOf(match.formatted("") + " LIMIT 5")).contains("codes").doesNotContain("Top");
-assertThat(planOf(match.formatted("") + " ORDER BY r.t LIMIT 5")).contains("codes").doesNotContain("Shortlist");
+    assertThat(planOf(match.formatted("") + " ORDER BY r.t LIMIT 5"))
+        .contains("codes")
+        .doesNotContain("Shortlist");
     assertThat(planOf(match.formatted("*") + " LIMIT 5")).contains("codes");
     assertThat(planOf(match.formatted(""))).contains("codes").doesNotContain("page order");
     assertThat(planOf("MATCH (:B {code: 103})<-[r]-(:A {g: 1}) RETURN r LIMIT 5"))
