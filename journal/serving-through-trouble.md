@@ -37,7 +37,7 @@ A trace of [the limit](concurrency-limit.md) showed three faults.
 | Neither, but probing through lulls, with no drift upwards after a probe | 15,327, 56, 130 | Dropped: two tests of needless refusals failed |
 
 **The chosen rule has not run on a quiet machine.** On one with five times as many runnable threads as cores, offered 15,000 a second, it served 2,072 at 123 and
-995 ms, and the old one 3,306 at 225 and 1,548. That may be noise, or a real loss of throughput where waits have other causes. Measure it first.
+995 ms, and the old one 3,306 at 225 and 1,548. That may be noise, or a real loss of throughput where waits have other causes. [A later run on a quiet one](peak-after-stalls.md#overload) showed no loss.
 
 **Refusing all of the excess within 10 ms was given up.** With short rests, 29,000 refusals a second had a median of 102 ms, and less was served.
 
