@@ -171,6 +171,7 @@ product as it is now.
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
 | [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |
 | [newcomer-read](newcomer-read.md) | Where a reader new to the code stumbled |
+| [peak-after-stalls](peak-after-stalls.md) | The main job against 22c4b910 in three runs, overload, and the deep and light shapes |
 
 ## Designs that lost
 
