@@ -4,7 +4,7 @@
   <parent>
     <groupId>keystone</groupId>
     <artifactId>keystone</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>keystone-blob</artifactId>
   <dependencies>
