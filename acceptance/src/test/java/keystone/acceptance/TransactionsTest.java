@@ -48,12 +48,13 @@ class TransactionsTest {
       List<String> outcomes =
           race(4, i -> write(i == 0 ? declare : "CREATE (:" + label + " {id: 1})", label + i));
       long vertices = count("MATCH (n:" + label + ") RETURN count(n)");
-      assertThat(vertices).isEqualTo(outcomes.getFirst().equals("applied") ? 1 : 3);
+      assertThat(vertices)
+          .as("%s", outcomes)
+          .isEqualTo(outcomes.getFirst().equals("applied") ? 1 : 3);
       assertThat(count("MATCH (n:" + label + " {id: 1}) RETURN count(n)")).isEqualTo(vertices);
     }
   }
 
-  /** On a label that has vertices it is built, and may refuse a repeat before it fails. */
   @Test
   void aUniqueConstraintIsMadeOnlyWithoutDuplicatesHoweverWritesRaceIt() throws Exception {
     for (int round = 0; round < 10; round++) {
@@ -66,6 +67,7 @@ class TransactionsTest {
           .isSubsetOf("applied", "ConstraintValidationFailed")
           .filteredOn("applied"::equals)
           .hasSize((int) vertices);
+      assertThat(vertices).as("%s", outcomes).isIn(1L, 3L);
       assertThat(outcomes.getFirst())
           .isEqualTo(vertices == 1 ? "applied" : "ConstraintCreationFailed");
       assertThat(count("MATCH (n:" + label + " {id: 1}) RETURN count(n)")).isEqualTo(vertices);

@@ -14,6 +14,7 @@ import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
@@ -316,6 +317,16 @@ public final class Attempt implements Graph {
   @Override
   public boolean mayRunMoreStatements() {
     return mode instanceof AttemptMode.ReadWrite;
+  }
+
+  @Override
+  public KeystoneException refusalBy(Unique constraint, KeystoneException violation) {
+    return constraint.isReady()
+        ? violation
+        : new StaleSnapshot(
+            ErrorCode.CONFLICT,
+            "The write breaks the constraint `%s`, which is still being built"
+                .formatted(constraint.name()));
   }
 
   @Override

@@ -160,7 +160,7 @@ public final class UniqueValues {
         some -> {
           Claim refused = entries.take(some);
           if (refused != null) {
-            throw duplicate(refused);
+            throw execution.graph().refusalBy(refused.unique(), duplicate(refused));
           }
         });
   }
@@ -192,7 +192,7 @@ public final class UniqueValues {
   }
 
   /** How the element breaks a constraint by itself, or null. */
-  private @Nullable String breachBy(Object element) {
+  private @Nullable KeystoneException breachBy(Object element) {
     PropertyMap row = rowOf(element);
     for (UniqueCover cover : coversOf(element)) {
       String breach =
@@ -200,7 +200,11 @@ public final class UniqueValues {
               ? null
               : cover.breachBy(ownerOf(element).vertex(), row::get, execution.catalog());
       if (breach != null) {
-        return "The constraint `%s` is violated: %s".formatted(cover.unique().name(), breach);
+        KeystoneException violation =
+            new KeystoneException(
+                ErrorCode.CONSTRAINT_VIOLATED,
+                "The constraint `%s` is violated: %s".formatted(cover.unique().name(), breach));
+        return execution.graph().refusalBy(cover.unique(), violation);
       }
     }
     return null;

@@ -9,6 +9,7 @@ import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,11 @@ public interface Graph {
   /** Whether a later statement may yet give an element what a constraint requires. */
   default boolean mayRunMoreStatements() {
     return false;
+  }
+
+  /** What to throw for a write that breaks a constraint, whose build may yet fail (U2). */
+  default KeystoneException refusalBy(Unique constraint, KeystoneException violation) {
+    return violation;
   }
 
   /** An id for a new edge, or a key for a new vertex, that was never given out before. */

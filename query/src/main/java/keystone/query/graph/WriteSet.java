@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import keystone.model.Direction;
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -33,7 +32,7 @@ public final class WriteSet {
   private final ReadSet reads = new ReadSet();
   private long sizeBytes;
   private long lockCount;
-  private Map<Object, String> breaches = Collections.emptyMap();
+  private Map<Object, KeystoneException> breaches = Collections.emptyMap();
   private boolean locks;
 
   public boolean isEmpty() {
@@ -132,7 +131,7 @@ public final class WriteSet {
   }
 
   /** Records how a vertex or an edge breaks a constraint, or with null that it no longer does. */
-  public void noteBreach(Object element, @Nullable String breach) {
+  public void noteBreach(Object element, @Nullable KeystoneException breach) {
     if (breach == null) {
       breaches.remove(element);
       return;
@@ -144,8 +143,7 @@ public final class WriteSet {
   /** Call it before the changes are committed. */
   public void requireNoBreach() {
     if (!breaches.isEmpty()) {
-      throw new KeystoneException(
-          ErrorCode.CONSTRAINT_VIOLATED, breaches.values().iterator().next());
+      throw breaches.values().iterator().next();
     }
   }
 
