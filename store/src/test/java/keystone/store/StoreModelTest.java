@@ -15,6 +15,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
+import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
@@ -82,6 +83,18 @@ class StoreModelTest {
       history.step();
       for (Layer layer : history.test.partition.view().layers()) {
         PartialLoads.omitSomeLists(layer.segment(), history.data.random);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void agreesWithTheModelAfterRestores(long seed) {
+    History history = new History(new RandomData(seed * 0x9E3779B97F4A7C15L));
+    for (int step = 1; step <= STEPS; step++) {
+      history.step();
+      if (step % 100 == 0) {
+        history.restore();
       }
     }
   }
@@ -292,6 +305,24 @@ class StoreModelTest {
       transactions.add(attach);
       read();
       floor = test.version;
+    }
+
+    /** Attaches the snapshot's segments to an empty partition, all in one transaction. */
+    void restore() {
+      Manifest backup = test.partition.manifest();
+      test.partition.close();
+      test.partition = test.store.newPartition(0, 1);
+      test.pins.clear();
+      transactions.clear();
+      flush = null;
+      merge = null;
+      test.commit(
+          backup.segments().stream().map(each -> each.attachment(VertexId.of(0, 0))).toList());
+      graphs.put(test.version, graphAt(backup.version()));
+      floor = test.version;
+      for (int i = 0; i < 20; i++) {
+        read();
+      }
     }
 
     static void write(SegmentWriter writer, VertexId vertex, List<Change> changes) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import keystone.model.Direction;
 import keystone.model.VertexId;
 import keystone.store.manifest.HashRange;
+import keystone.store.manifest.Span;
 import keystone.store.page.Pages;
 import keystone.store.partition.Layer;
 import keystone.store.partition.Partition;
@@ -102,18 +103,21 @@ final class CountReader implements TargetReader {
 
   /**
    * Vertices cannot be if a segment does not list all its keys, or if an import that is newer than
-   * changes in memory may have brought back what they deleted.
+   * changes in memory may have brought back what they deleted. No tally is kept for an unflushed
+   * import, so its footer must be enough.
    */
   private boolean canTally(PartitionView view) {
     boolean possible = true;
-    for (Layer layer : view.layers()) {
+    for (int position = 0; position < view.layers().size(); position++) {
+      Layer layer = view.layers().get(position);
       SegmentFooter footer = fetches.footer(layer.segment());
       if (footer != null && hasRows(footer)) {
-        boolean imported = isUnflushedImport(view, layer);
         possible &=
-            footer.counts() == null
-                ? !counted.isOfVertices() && !imported
-                : !(counted.isOfVertices() && imported && view.memory().hasVertexDeletes());
+            isUnflushedImport(view, layer)
+                ? footer.counts() != null
+                    && addsAllItsRows(view, position)
+                    && !(counted.isOfVertices() && view.memory().hasVertexDeletes())
+                : footer.counts() != null || !counted.isOfVertices();
       }
     }
     return possible;
@@ -130,9 +134,7 @@ final class CountReader implements TargetReader {
       return new Tally(Tally.END, 0, 0);
     }
     ListCounts counts = footer.counts();
-    if (counts != null
-        && live.equals(layer.ref().span().written())
-        && !mayReplaceRows(view, position, live)) {
+    if (counts != null && addsAllItsRows(view, position)) {
       return new Tally(Tally.END, counts.sum(counted::addedByEach), 0);
     }
     Tallies tallies = view.tallies(position);
@@ -149,11 +151,18 @@ final class CountReader implements TargetReader {
     return reached;
   }
 
+  private boolean addsAllItsRows(PartitionView view, int position) {
+    Span span = view.layers().get(position).ref().span();
+    return span.written().equals(span.live())
+        && !(counted.isOfVertices() && mayReplaceRows(view, position, span.written()));
+  }
+
   private boolean mayReplaceRows(PartitionView view, int position, HashRange live) {
-    if (!counted.isOfVertices() || isUnflushedImport(view, view.layers().get(position))) {
-      return false;
-    }
+    Layer layer = view.layers().get(position);
     for (Layer below : view.layers().subList(0, position)) {
+      if (isUnflushedImport(view, layer) && below.ref().version() < layer.ref().version()) {
+        continue;
+      }
       SegmentFooter footer = fetches.footer(below.segment());
       if (below.ref().span().written().and(live) != null && (footer == null || hasRows(footer))) {
         return true;
@@ -162,7 +171,10 @@ final class CountReader implements TargetReader {
     return false;
   }
 
-  /** It holds only new vertices and edges. */
+  /**
+   * It replaces nothing of an earlier version. But a restore attaches a whole stack of segments in
+   * one version, and those may replace each other's rows.
+   */
   private static boolean isUnflushedImport(PartitionView view, Layer layer) {
     return layer.ref().version() > view.snapshotVersion();
   }
