@@ -66,7 +66,9 @@ public record Identity(String user, String team, Credential credential) {
 
   /** Comes before each statement. One that has begun may finish. */
   public void requireUnexpired(Loop loop) {
-    if (credential instanceof Token token && loop.epochMillis() >= token.expiresMillis) {
+    if (credential instanceof Impersonation(Identity by)) {
+      by.requireUnexpired(loop);
+    } else if (credential instanceof Token token && loop.epochMillis() >= token.expiresMillis) {
       throw tokenExpired();
     }
   }
