@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedEvents {
   private final FeedAccess access;
   private final Function<Catalog, Visibility> visibility;
+  private final Predicate<String> showsMetadataOf;
   private final FeedRecords records;
   private final Map<FeedKey, PropertyMap> ends = new HashMap<>();
   private Cursor cursor;
@@ -38,10 +40,12 @@ public final class FeedEvents {
   private FeedEvents(
       FeedAccess access,
       Function<Catalog, Visibility> visibility,
+      Predicate<String> showsMetadataOf,
       String from,
       ChangeFeed.Shard shard) {
     this.access = access;
     this.visibility = visibility;
+    this.showsMetadataOf = showsMetadataOf;
     ClusterImage cluster = access.directory().latestImage();
     int partitions = cluster.partitionCount();
     if (shard.number() < 0 || shard.number() >= shard.count() || shard.count() > partitions) {
@@ -62,13 +66,15 @@ public final class FeedEvents {
    * As {@link ChangeFeed#after}.
    *
    * @param visibility gives what the user may see now, by a catalog's tokens
+   * @param showsMetadataOf passes the users whose transactions' metadata it may see
    */
   public static Stream<ChangeEvent> after(
       String from,
       ChangeFeed.Shard shard,
       FeedAccess access,
-      Function<Catalog, Visibility> visibility) {
-    FeedEvents events = new FeedEvents(access, visibility, from, shard);
+      Function<Catalog, Visibility> visibility,
+      Predicate<String> showsMetadataOf) {
+    FeedEvents events = new FeedEvents(access, visibility, showsMetadataOf, from, shard);
     return Stream.iterate(events.next(), Optional::isPresent, _ -> events.next())
         .map(Optional::orElseThrow)
         .onClose(events.records::close);
@@ -102,7 +108,7 @@ public final class FeedEvents {
     return switch (key.kind()) {
       case ORIGIN -> {
         origin = Origin.decode(record.body());
-        metadata = origin.metadata(key.transaction());
+        metadata = origin.metadata(key.transaction(), showsMetadataOf);
         WriteScope imported = origin.imported();
         if (key.compareTo(cursor.key()) <= 0) {
           yield null;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import keystone.model.DatabaseName;
 import keystone.model.ErrorCode;
@@ -103,7 +104,7 @@ public record Origin(
   }
 
   /** As Neo4j lays it out. */
-  Map<String, @Nullable Object> metadata(TransactionId id) {
+  Map<String, @Nullable Object> metadata(TransactionId id, Predicate<String> showsMetadataOf) {
     Map<String, @Nullable Object> map = new LinkedHashMap<>();
     map.put("executingUser", author.user());
     map.put("authenticatedUser", author.authenticatedUser());
@@ -115,7 +116,7 @@ public record Origin(
     map.put("connectionServer", null);
     map.put("txStartTime", Instant.ofEpochMilli(startMillis).atZone(ZoneOffset.UTC));
     map.put("txCommitTime", Instant.ofEpochMilli(commitMillis).atZone(ZoneOffset.UTC));
-    map.put("txMetadata", author.metadata());
+    map.put("txMetadata", showsMetadataOf.test(author.user()) ? author.metadata() : Map.of());
     return map;
   }
 

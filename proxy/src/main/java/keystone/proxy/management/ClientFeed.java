@@ -50,7 +50,12 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
       meter.stop();
       meter.excuseStep();
     }
-    return FeedEvents.after(cursor, shard, access(), client.caller().clearance()::visibility);
+    return FeedEvents.after(
+        cursor,
+        shard,
+        access(),
+        client.caller().clearance()::visibility,
+        client.usersShown()::contains);
   }
 
   private FeedAccess access() {

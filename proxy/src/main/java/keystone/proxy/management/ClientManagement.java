@@ -120,17 +120,19 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     }
   }
 
+  /** Those whose transactions the client may see. */
+  UserSet usersShown() {
+    return rights().users(Action.SHOW_TRANSACTION, caller.identity().user());
+  }
+
   @Override
   public List<OpenTransaction> transactions() {
-    return services
-        .activity()
-        .transactions(
-            rights().users(Action.SHOW_TRANSACTION, caller.identity().user()), caller.lifeline());
+    return services.activity().transactions(usersShown(), caller.lifeline());
   }
 
   @Override
   public List<StatementCost> statementCosts() {
-    UserSet users = rights().users(Action.SHOW_TRANSACTION, caller.identity().user());
+    UserSet users = usersShown();
     return services
         .activity()
         .costsOf(

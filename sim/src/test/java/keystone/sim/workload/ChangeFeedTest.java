@@ -307,6 +307,28 @@ final class ChangeFeedTest {
         .startsWith("FORBIDDEN");
   }
 
+  @Test
+  void metadataShowsOnlyToThoseWhoMaySeeItsTransaction() {
+    run("CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
+    Identity root = cluster.identityOf("root");
+    for (String name : List.of("ann", "bo", "cy")) {
+      cluster.run(
+          0,
+          root,
+          "CALL keystone.setUser('%s', {password: 'a long password', role: 'write'})"
+              .formatted(name));
+      user = cluster.identityOf(name);
+      with(Map.of("by", name), "CREATE (:B)");
+    }
+
+    assertThat(events("[]", "metadata.txMetadata")).isEqualTo("[{}][{}][{by=cy}]");
+    assertThat(events("[{select: 'e', txMetadata: {by: 'ann'}}]", "seq")).isEmpty();
+    cluster.run(0, root, "GRANT SHOW TRANSACTION (ann) ON DATABASE * TO PUBLIC");
+    assertThat(events("[]", "metadata.txMetadata")).isEqualTo("[{by=ann}][{}][{by=cy}]");
+    user = root;
+    assertThat(events("[]", "metadata.txMetadata")).isEqualTo("[{by=ann}][{by=bo}][{by=cy}]");
+  }
+
   private String events(String selectors, String result) {
     return run(
         "CALL db.cdc.query('%s', %s) YIELD id, seq, metadata, event RETURN %s"
