@@ -68,6 +68,33 @@ final class LimitedUserTest {
     compare(seed, RandomRights.privileges(new Random(new SplittableRandom(seed).nextLong())), true);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCommandIsRefusedJustIfItsPrivilegeIsLacking(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    Identity ana = userAfter(whole, RandomAdministration.SET_UP);
+    Identity root = whole.identityOf("root");
+    for (int round = 0; round < 20; round++) {
+      RandomAdministration rights = new RandomAdministration(random);
+      rights.commands.forEach(command -> whole.run(1, root, command));
+      rights
+          .allowed(round)
+          .forEach((text, expected) ->
+              assertThat(rollingBack(whole, ana, List.of(text)).getLast())
+                  .as("%s: %s", rights.commands, text)
+                  .startsWith(expected ? "{" : "FORBIDDEN"));
+      assertThat(rollingBack(whole, ana, List.of("SHOW USERS YIELD user")).contains("[bo]"))
+          .as("%s", rights.commands)
+          .isEqualTo(rights.showsOtherUsers());
+    }
+  }
+
+  private static Identity userAfter(CalmCluster cluster, List<String> commands) {
+    cluster.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
+    commands.forEach(command -> cluster.run(1, cluster.identityOf("root"), command));
+    return cluster.identityOf("ana");
+  }
+
   private void compare(long seed, RandomRights rights, boolean probing) {
     List<String> labels =
         LABELS.stream()
@@ -82,9 +109,9 @@ final class LimitedUserTest {
     Random random = new Random(seed);
     List<String> forbiddenIds = forbiddenIds();
     RandomProbes probes = new RandomProbes(random, LABELS, labels, TYPES, types, forbiddenIds);
-    whole.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
-    rights.commands.forEach(command -> whole.run(1, whole.identityOf("root"), command));
-    Identity ana = whole.identityOf("ana");
+    Identity ana = userAfter(whole, rights.commands);
+    Identity twin = userAfter(stripped, rights.commands);
+    Identity unlimited = stripped.identityOf("root");
     RandomStatements permitted = new RandomStatements(random, labels, types, true);
     RandomStatements any = new RandomStatements(random, LABELS, TYPES, false);
     List<String> permittedPart =
@@ -96,8 +123,7 @@ final class LimitedUserTest {
     int answered = 0;
     for (int i = 0; i < STATEMENTS; i++) {
       RandomStatements source = i % 3 == 0 ? permitted : any;
-      // A user with privileges may write what it cannot read, which the second graph would show.
-      boolean writes = i % 5 == 0 && !rights.hasPrivileges();
+      boolean writes = i % 5 == 0;
       boolean isProbe = probing && source.equals(any);
       String text =
           isProbe
@@ -106,14 +132,18 @@ final class LimitedUserTest {
       List<String> check = new ArrayList<>(List.of(text));
       check.addAll(writes ? permittedPart : List.of());
       List<String> seen = rollingBack(whole, ana, check);
-      if (!writes || source.equals(permitted) || !seen.equals(REFUSED)) {
+      // A user with privileges may write what it cannot read, which an unlimited one would see.
+      boolean byTwin = writes && rights.hasPrivileges();
+      if (byTwin
+          ? !mayHaveMetHidden(text, seen)
+          : !writes || source.equals(permitted) || !seen.equals(REFUSED)) {
         answered++;
         // In the second graph, such an id may belong to something else.
         forbiddenIds.forEach(
             id -> check.replaceAll(each -> each.replace("'" + id + "'", "'none'")));
         assertThat(seen)
             .as("%s: %s", rights, text)
-            .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, check));
+            .isEqualTo(rollingBack(stripped, byTwin ? twin : unlimited, check));
       }
     }
     assertThat(answered).as("beyond the permitted third").isGreaterThan(STATEMENTS / 3 + 10);
@@ -124,11 +154,16 @@ final class LimitedUserTest {
         List<String> text = List.of(degree + form.formatted(hop.formatted(types.getFirst())));
         assertThat(rollingBack(whole, ana, text))
             .as(text.getFirst())
-            .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, text));
+            .isEqualTo(rollingBack(stripped, unlimited, text));
       }
     }
     checkSingleWrites(rights, ana);
     checkCommits(rights, ana, () -> random.nextBoolean() ? probes.write() : any.write());
+  }
+
+  /** A hidden vertex keeps its key and unique values, and a hidden edge keeps its ends. */
+  private static boolean mayHaveMetHidden(String write, List<String> outcome) {
+    return outcome.equals(write.endsWith("DELETE n") ? REFUSED : List.of("CONSTRAINT_VIOLATED"));
   }
 
   /** A write of one kind is refused just if the user lacks that privilege. */
@@ -155,7 +190,7 @@ final class LimitedUserTest {
     }
     for (String type : TYPES) {
       String match = "MATCH ()-[e:%s]->() WITH e LIMIT 1 ".formatted(type);
-      boolean unseen = stripped.run(0, match + "RETURN 1").isEmpty();
+      boolean unseen = stripped.run(0, stripped.identityOf("root"), match + "RETURN 1").isEmpty();
       allowed.put(
           match + "SET e.w = 7", unseen || rights.allows("SET PROPERTY", List.of(type), "w"));
       allowed.put(match + "DELETE e", unseen || rights.allows("DELETE", List.of(type), null));

@@ -3,6 +3,8 @@ package keystone.sim.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.access.Identity;
@@ -65,6 +67,31 @@ final class SecondLabelRightsTest {
     OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
     open.run("RETURN 1");
     assertThat(open.run("CREATE (:Device {id: " + id + "})")).startsWith("FORBIDDEN");
+  }
+
+  /**
+   * The simulator has one thread, and what that allocates does not depend on the machine's load.
+   */
+  @Test
+  void aStatementCostsNoMoreLateInALongTransaction() {
+    run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.email IS UNIQUE");
+    OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
+    long early = bytesToCreate(open, 100);
+    assertThat(
+            open.run(
+                "UNWIND range(1001, 21000) AS i CREATE (:Account {id: i, email: i}) RETURN count(*)"))
+        .isEqualTo("[20000]");
+    assertThat(bytesToCreate(open, 200)).isLessThan(2 * early);
+  }
+
+  private static long bytesToCreate(OpenTransaction open, int firstId) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (int id = firstId; id < firstId + 50; id++) {
+      assertThat(open.run("CREATE (:Account {id: %1$d, email: %1$d}) RETURN 1".formatted(id)))
+          .isEqualTo("[1]");
+    }
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   private void assertFindsDevices(Identity user) {
