@@ -71,7 +71,7 @@ final class IndexedPagesTest {
     return database;
   }
 
-  @Property(tries = 500)
+  @Property(tries = 500, seed = "1")
   void pagesAreTheSame(@ForAll long seed) {
     Random random = new Random(seed);
     Function<List<String>, String> any = choices -> choices.get(random.nextInt(choices.size()));

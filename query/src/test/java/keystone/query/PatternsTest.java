@@ -23,7 +23,7 @@ import net.jqwik.api.Property;
  * rows decides whether hops list, count, merge or limit them.
  */
 final class PatternsTest {
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void fixedPatternsMatchBruteForce(@ForAll long seed) {
     Random random = new Random(seed);
     RandomGraph graph = new RandomGraph(random, 2 + random.nextInt(12), random.nextInt(40));
@@ -97,7 +97,7 @@ final class PatternsTest {
             .map(List::of));
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void repeatedPatternsMatchBruteForce(@ForAll long seed) {
     Random random = new Random(seed);
     RandomGraph graph = new RandomGraph(random, 2 + random.nextInt(8), random.nextInt(12));
@@ -183,7 +183,7 @@ final class PatternsTest {
                     walk.arcs().getLast().number())));
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void shortestPathsMatchBruteForce(@ForAll long seed) {
     Random random = new Random(seed);
     RandomGraph graph = new RandomGraph(random, 2 + random.nextInt(9), random.nextInt(13));

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.Scratch;
 import keystone.acceptance.TestCluster;
+import keystone.acceptance.monitor.Patience;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
@@ -31,6 +32,8 @@ final class DrillsTest {
       cluster.query("CALL keystone.checkpoint('all paid')");
       assertThat(cluster.run("admin rebuild").succeeded().out()).contains("No partition is down");
       cluster.kill(name -> name.matches("storage-[012]"));
+      // Until the directory has noticed.
+      Patience.await(() -> cluster.run("admin rebuild", "--check").exitCode() != 0);
       assertThat(cluster.run("admin rebuild").err()).contains("may not be lost");
       IntStream.range(0, 3)
           .forEach(node -> Scratch.delete(cluster.folder().resolve("storage-" + node)));

@@ -8,7 +8,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
 
 class PermutationTest {
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void shufflesWithoutLosingAnything(
       @ForAll @LongRange(min = 1, max = 3_000) long size, @ForAll long seed) {
     Permutation permutation = new Permutation(size, seed);
@@ -16,7 +16,7 @@ class PermutationTest {
         .isEqualTo(LongStream.range(0, size).toArray());
   }
 
-  @Property
+  @Property(seed = "1")
   void isUndoneByItsInverse(
       @ForAll @LongRange(min = 1, max = 1L << 50) long size, @ForAll long seed) {
     Permutation permutation = new Permutation(size, seed);

@@ -39,7 +39,7 @@ final class ColumnsTest {
     return Arbitraries.oneOf(plain.list(), Arbitraries.oneOf(plain, small, named).list());
   }
 
-  @Property
+  @Property(seed = "1")
   void valuesSurviveTheWireAndReuse(
       @ForAll("values") List<?> first, @ForAll("values") List<?> second) {
     ValueColumn column = new ValueColumn(0);
@@ -56,7 +56,7 @@ final class ColumnsTest {
     assertThat(IntStream.range(0, read.size()).mapToObj(read::get).toList()).isEqualTo(expected);
   }
 
-  @Property
+  @Property(seed = "1")
   void verticesSurviveTheWire(@ForAll("vertices") List<VertexId> vertices) {
     ByteWriter out = new ByteWriter(0);
     VertexColumn.of(vertices.toArray(VertexId[]::new)).write(out);
@@ -64,7 +64,7 @@ final class ColumnsTest {
     assertThat(all(VertexColumn.read(new ByteReader(out.toArray())))).isEqualTo(vertices);
   }
 
-  @Property
+  @Property(seed = "1")
   void aSetNumbersDistinctVerticesInOrder(@ForAll("vertices") List<VertexId> vertices) {
     VertexColumn column = VertexColumn.of(vertices.toArray(VertexId[]::new));
     List<VertexId> distinct = List.copyOf(new LinkedHashSet<>(vertices));

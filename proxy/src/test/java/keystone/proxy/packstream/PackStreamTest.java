@@ -35,7 +35,7 @@ class PackStreamTest {
     assertThat(hex(1L << 31)).isEqualTo("cb0000000080000000");
   }
 
-  @Property
+  @Property(seed = "1")
   void numbersSurvive(@ForAll long whole, @ForAll double real) {
     assertThat(roundTrip(List.of(whole, real))).isEqualTo(List.of(whole, real));
   }

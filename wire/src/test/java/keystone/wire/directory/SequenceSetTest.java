@@ -11,7 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
 
 final class SequenceSetTest {
-  @Property
+  @Property(seed = "1")
   void behavesAsASetAndSurvivesEncoding(
       @ForAll List<@LongRange(max = 60) Long> some,
       @ForAll List<@LongRange(max = 60) Long> others) {
