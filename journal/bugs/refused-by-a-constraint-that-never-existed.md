@@ -28,3 +28,5 @@ for 20 s, and then gets a retryable error, where it failed at once. An import st
 
 **Tests.** `WriteBesideBuildTest` holds the build's scans in the simulator. Eight of its twelve cases failed before the fix. The race for
 `IS UNIQUE` in `TransactionsTest` no longer accepts two vertices.
+After the fix, 400 rounds of each of the two races passed on real processes, on a machine whose cores were all busy. The order above was
+inferred from the code, and the race was not repeated on real processes before the fix.
