@@ -45,6 +45,7 @@ final class Round {
   private final SlowFaults slowFaults;
   private Status status;
   private boolean blobsTroubled;
+  private boolean directoryCut;
   private boolean drained;
   private boolean grow;
 
@@ -113,6 +114,7 @@ final class Round {
             from.role().equals("directory") ? any(status.members("directory")) : oftenTheLeader();
         if (runs(from) && runs(to)) {
           slowFaults.cut(from, to);
+          directoryCut |= from.role().equals("directory") && !from.equals(to);
         }
       }
     }
@@ -144,6 +146,7 @@ final class Round {
       awaitEnd(member);
     }
     slowFaults.end();
+    directoryCut = false;
     return cluster.run("up", "--storage=" + storageNodes);
   }
 
@@ -158,14 +161,25 @@ final class Round {
 
   private void awaitEnd(Member member) throws IOException, InterruptedException {
     Instant deadline = requireNonNull(stopping.remove(member)).plus(TIME_TO_STOP);
-    while (alive(member) && Instant.now().isBefore(deadline)) {
+    while (alive(member) && !holdsTheQuorum(member) && Instant.now().isBefore(deadline)) {
       Thread.sleep(20);
     }
     boolean ended = !alive(member);
-    recorder.observe(Promise.PROGRESS, ended, member.name() + " must end after SIGTERM");
+    recorder.observe(
+        Promise.PROGRESS,
+        ended || holdsTheQuorum(member),
+        member.name() + " must end after SIGTERM");
     if (!ended) {
       kill(List.of(member));
     }
+  }
+
+  /** Such a member of the directory is meant to stay, until its supervisor kills it. */
+  private boolean holdsTheQuorum(Member member) {
+    return member.role().equals("directory")
+        && (directoryCut
+            || status.members("directory").stream()
+                .anyMatch(other -> !other.equals(member) && !alive(other)));
   }
 
   /** Its first restart also wakes and starts whatever the round has paused or killed. */
