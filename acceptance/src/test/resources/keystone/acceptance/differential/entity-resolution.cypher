@@ -96,7 +96,7 @@ CALL db.index.fulltext.queryNodes('fi','orla oslo',{limit:0}) YIELD node RETURN 
 CALL db.index.fulltext.queryNodes('fi','Orla oslo',{analyzer:'whitespace'}) YIELD node RETURN node.id
 MATCH (n:F) WHERE n.name CONTAINS 'enw' OR n.name ENDS WITH '' RETURN n.id
 CREATE CONSTRAINT ru FOR ()-[r:R]-() REQUIRE r.memo IS UNIQUE
-SHOW REL UNIQUE CONSTRAINTS YIELD name, entityType, labelsOrTypes, properties, ownedIndex, propertyType
+SHOW REL UNIQUE CONSTRAINTS YIELD name, type, entityType, labelsOrTypes, properties, ownedIndex, propertyType RETURN name, replace(type, '_PROPERTY_', '_') AS typeInCypher5, entityType, labelsOrTypes, properties, ownedIndex, propertyType
 MATCH (a)-[r:R]->(b) CREATE (b)-[:R {memo: r.memo}]->(a)
 MATCH (a)-[:R {memo: 'paying the invoices'}]-(b) RETURN a.id, b.id
 CREATE CONSTRAINT FOR (n:F) REQUIRE n.x IS :: MAP

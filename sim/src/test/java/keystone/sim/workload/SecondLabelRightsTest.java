@@ -76,6 +76,8 @@ final class SecondLabelRightsTest {
   void aStatementCostsNoMoreLateInALongTransaction() {
     run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.email IS UNIQUE");
     OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
+    // The first statements load classes.
+    var _ = bytesToCreate(open, 10);
     long early = bytesToCreate(open, 100);
     assertThat(
             open.run(
