@@ -71,3 +71,26 @@ of at most twice Neo4j's time is missed for most searches, and that of 50 ms is 
 
 **A surprise.** Start-up loaded 320 of Lucene's classes and ours for it in the proxy, because servers initialise every class of their
 modules. `Preloading` now leaves the two packages out, and no class of Lucene's is loaded.
+
+## Measured again, at `c5dd9436`
+
+One run of the same cases, on a shared machine, soon after the load. Neo4j was not run again, so its column is the best time from above.
+
+| Case | Best, ms | Median | Neo4j's best |
+|---|---|---|---|
+| A word | 5.8 | 9.2 | 3.9 |
+| `lavenwick~` | 34 | 42 | 17 |
+| A phrase | 7.5 | 8.8 | 3.5 |
+| The best 10 of a common word | 20 | 31 | 2.3 |
+| 100 names, each two fuzzy words | 902 | 913 | 130 |
+| `CONTAINS` | 9.1 | 10 | 3.9 |
+| `ENDS WITH` | 18 | 21 | 9.4 |
+| A radius | 11 | 12 | 2.8 |
+| 1,000 radii | 101 | 120 | 34 |
+
+Nothing was changed for this run, and an earlier one had a median of 53 ms for the fuzzy word. So 50 ms is within the noise.
+
+For the 100 names, one node gave 1,043 samples and the proxy 218. Of the node's, 714 were in dictionaries: 483 passing over terms, and 139
+checking the checksums of resident pages. For a radius it was 267 of 384. Leaving out the checksums would save at most 13%, and would let
+damaged memory give a wrong answer. Even dictionaries that cost nothing would leave about a third of the time, which is still over twice
+Neo4j's. That takes a vocabulary for each node which also says which partitions to visit. It was not built.
