@@ -3,6 +3,7 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,11 @@ final class BarrierOrders {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
-  private final Map<Long, Asker> askers = new LinkedHashMap<>();
+
+  /** Every node may ask at every endpoint ten times a second, so no request may walk these. */
+  private final Map<Integer, Map<Long, Asker>> askersByEndpoint = new HashMap<>();
+
+  private final Map<Integer, Asker> lastOrderedByEndpoint = new HashMap<>();
 
   BarrierOrders(Loop loop, DirectoryState state, Rounds rounds) {
     this.loop = loop;
@@ -67,6 +72,7 @@ final class BarrierOrders {
   }
 
   void request(Peer from, BarrierRequest request) {
+    Map<Long, Asker> askers = askersAt(request.endpoint());
     Asker asker = askers.computeIfAbsent(request.asker(), _ -> new Asker(request, from));
     asker.peer = from;
     asker.heardNanos = loop.nowNanos();
@@ -80,7 +86,9 @@ final class BarrierOrders {
   }
 
   void check() {
-    askers.values().removeIf(asker -> loop.nowNanos() - asker.heardNanos > FORGET_NANOS);
+    for (Map<Long, Asker> askers : askersByEndpoint.values()) {
+      askers.values().removeIf(asker -> loop.nowNanos() - asker.heardNanos > FORGET_NANOS);
+    }
   }
 
   private void propose(Asker writer, Issued issued, UploadBarrier barrier) {
@@ -107,6 +115,7 @@ final class BarrierOrders {
   private void answer(Asker asker) {
     if (asker.waits() && openOrderOf(asker) == null && !isAnotherAtWork(asker.endpoint)) {
       asker.issued = issue(asker.endpoint);
+      lastOrderedByEndpoint.put(asker.endpoint, asker);
     }
     Issued issued = openOrderOf(asker);
     asker.peer.send(
@@ -123,9 +132,9 @@ final class BarrierOrders {
   }
 
   private boolean isAnotherAtWork(int endpoint) {
-    return waitingAt(endpoint).stream()
-        .map(this::openOrderOf)
-        .anyMatch(issued -> issued != null && loop.nowNanos() - issued.atNanos < PATIENCE_NANOS);
+    Asker writer = lastOrderedByEndpoint.get(endpoint);
+    Issued issued = writer != null && writer.waits() ? openOrderOf(writer) : null;
+    return issued != null && loop.nowNanos() - issued.atNanos < PATIENCE_NANOS;
   }
 
   /** An order is void once any upload barrier has followed the one that it names. */
@@ -139,7 +148,11 @@ final class BarrierOrders {
   }
 
   private List<Asker> waitingAt(int endpoint) {
-    return askers.values().stream().filter(at -> at.endpoint == endpoint && at.waits()).toList();
+    return askersAt(endpoint).values().stream().filter(Asker::waits).toList();
+  }
+
+  private Map<Long, Asker> askersAt(int endpoint) {
+    return askersByEndpoint.computeIfAbsent(endpoint, _ -> new LinkedHashMap<>());
   }
 
   private int ownerEpoch() {
