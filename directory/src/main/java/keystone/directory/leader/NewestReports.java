@@ -57,12 +57,15 @@ final class NewestReports {
   /** An old folder names objects that have rightly been deleted since, so it does not count. */
   void heard(NodeInfo node, List<NewObject> objects, List<LogPosition> runs) {
     Report last = byNode.get(node.id());
-    List<Heard> known = last == null ? List.of() : last.objects;
+    Map<String, Long> sinceByName = new HashMap<>();
+    if (last != null) {
+      last.objects.forEach(known -> sinceByName.put(known.object.name(), known.since));
+    }
     reports++;
     List<Heard> heard = new ArrayList<>(objects.size());
     for (NewObject object : objects) {
       if (!isOfOldFolder(object, node, runs)) {
-        heard.add(new Heard(object, since(object, known)));
+        heard.add(new Heard(object, sinceByName.getOrDefault(object.name(), reports)));
       }
     }
     byNode.put(node.id(), new Report(node.incarnation(), heard));
@@ -98,15 +101,6 @@ final class NewestReports {
       rounds.propose(new Command.NoteNewestObjects(all));
       rounds.afterNext(_ -> noting = false);
     }
-  }
-
-  private long since(NewObject object, List<Heard> known) {
-    for (Heard heard : known) {
-      if (heard.object.name().equals(object.name())) {
-        return heard.since;
-      }
-    }
-    return reports;
   }
 
   /** A member that has restarted may have an empty folder, so only a live copy counts. */

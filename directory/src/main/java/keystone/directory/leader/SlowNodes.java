@@ -248,10 +248,11 @@ final class SlowNodes {
     ClusterImage image = state.image();
     return new Duties(
         image.isInSync(node),
-        image.placements().stream()
-            .filter(placement -> placement.primary().node() == node.id())
-            .map(Placement::successor)
-            .anyMatch(next -> next != null && isWarming.test(image.node(next.node()))));
+        image.nodes().stream().anyMatch(isWarming)
+            && image.placements().stream()
+                .filter(placement -> placement.primary().node() == node.id())
+                .map(Placement::successor)
+                .anyMatch(next -> next != null && isWarming.test(image.node(next.node()))));
   }
 
   private Tally tally(String zone) {
