@@ -1,7 +1,7 @@
 # The main job on twelve storage machines
 
 One machine hides what a network costs, so the changes since release 0.1.0 were measured on the reference cluster that
-[the performance page](../docs/performance.md#the-main-job-on-twelve-machines) describes. Every figure here was measured, and no answer was wrong.
+[the earlier performance page](earlier-figures.md#the-main-job-on-twelve-machines) describes. Every figure here was measured, and no answer was wrong.
 Latencies are in milliseconds. The latest runs, on a set of machines called C, come first. [The earlier ones](#earlier-runs) found most of what was then fixed.
 
 ## The machines
