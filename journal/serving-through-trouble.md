@@ -41,6 +41,11 @@ A trace of [the limit](concurrency-limit.md) showed three faults.
 
 **Refusing all of the excess within 10 ms was given up.** With short rests, 29,000 refusals a second had a median of 102 ms, and less was served.
 
+That later run's refusals had a median of 676 ms, and I looked for a queue in front of them. By reading, the time comes after them. The proxy sends the failure and then
+rests the connection, and the benchmark stops its clock only when the `RESET` that follows is answered. The figures agree: 9,815 refusals a second are what four
+loops allow at one in 400 µs, and at 676 ms each they hold about 6,600 of the 8,000 connections. The time to the failure itself has not been measured, and the rests stay,
+for the reason above. The p99 of 241 ms for admitted requests was not traced. One candidate is the first 1.5 s, in which a queue counts as a burst and nothing is refused.
+
 ## Scans
 
 Four scans of every transfer, at size 1 and 9,000 a second on a quiet host, took 5 to 10 s each and had 52,885 requests refused. The nodes spent 3.5 cores on
@@ -76,6 +81,11 @@ Holding back every move failed `StallTest`, rightly: a backup needs no warm cach
 nodes were benched within 1.3 s, and service lagged by over 3 s for the 11 s that the run had left. At a lower rate, the bucket got about 1,000 deletes and 2,300
 reads in the first two seconds, against a usual 200 reads a second. Nothing paces that backlog. Pacing it, and not benching while all nodes are short of
 cores, are the next things to try.
+
+[Four writes were refused for room](check-of-feed-rights-and-lookups.md#seen-and-left) 10 s after another outage, around a node's restart. That was not reproduced. By reading,
+a node calls its flushes stalled as soon as any one has been owed or running for 2 s, even if the bucket answers again. A write that does not fit is then refused at once,
+unless the tightest replica says that it is swapping. It does not say so while it is still under its threshold, or after a round that had too little to move. So such
+refusals need neither an outage nor a full swap space. Whether those four came that way is unknown.
 
 ## Not examined
 

@@ -57,6 +57,47 @@ Proxies and storage nodes [resolve their classes](fair-shares.md#the-first-flood
 restart took 5.9 to 7.5 s with that and 5.7 to 6.9 s without. With no start-up cache it took 9.4 to 10.7 s, against 8.4 to 10.2. Doing it
 in the background would save nothing on two cores, and doing it later would undo compiled code under load.
 
+## Where a start's time goes
+
+After a power loss, [a cluster on four busy cores answers late](bugs/found-healed-cluster-refuses.md#answers-after-over-5-s-open). In the independent check of
+c5dd9436 (a model), proxies began to listen 10 to 12.3 s after their launch. Each figure here is from one run of that build, on a 32-core virtual machine with a
+load average of 70 to 130. So they are CPU times, and rough.
+
+| Seconds of CPU in the 17 s after a power loss, under the check's clients | In all | Main thread | C1 | C2 | The role's loop |
+|---|---|---|---|---|---|
+| Each of three directory members | 8.7 to 10.3 | 1.1 to 1.2 | 2.0 to 2.3 | 3.6 to 4.0 | 1.2 to 1.7 |
+| Each of three storage nodes | 9.3 to 10.2 | 1.9 to 2.6 | 2.1 to 2.3 | 0.9 to 1.0 | 1.5 to 1.8 |
+
+Those six alone would take 14 s of four cores. Proxies were not sampled.
+
+**A wrong guess** was that C2 starves at `SCHED_IDLE`. It was a directory member's busiest thread. This kernel schedules each session as a group, and the check
+starts each server in its own, so there the low priority should yield only to threads of the same process.
+
+| Cost | Evidence |
+|---|---|
+| Code that runs once is optimized, since proxies and members compile at 0.15 of the JVM's thresholds | In a member's first seconds, C2 took 1.6 s, C1 0.9 and the main thread 0.76. The eight packages that C2 compiled most were the JDK's and picocli |
+| picocli reads the annotations of all 18 commands | 0.24 to 0.35 s of each main thread. Its 176 classes also load from outside the start-up cache |
+| The kernel | 0.5 to 2.1 s of a node's main thread, against 0.1 of a member's. Nodes have huge pages, whose [first touch is slow here](stalls.md#each-change), but I did not test without them |
+
+Two changes were built, and **neither is in the product.**
+
+The first raises the compilers' thresholds seven times for the JDK's classes alone, with `-XX:CompileCommand=CompileThresholdScaling,java.*::*,7.0` and the same
+for `jdk.*`, `sun.*` and picocli. Both sides ran at the same time on the same cores.
+In these runs every JVM had the flags, the blob service and the importer too.
+
+| | As it is | The JDK compiled later |
+|---|---|---|
+| User CPU until 3 s after `up`: a member, the proxy, a node | 5.7, 6.4, 3.5 s | 3.6, 3.4, 2.4 s |
+| `churn` at size 0.5 and 1,500 a second: the p99 of the warm-up's three steps | 774, 179, 80 ms | 1,745, 257, 129 ms |
+| Its next 40 s: CPU a traversal; p99 | 1,846 µs; 30 ms | 2,064 µs; 106 ms |
+
+So a start is 30 to 46% cheaper, but the first 80 s of load were worse, and those are what clients notice. One noisy pair does not prove that. It has two plausible causes,
+though: our methods are optimized before the JDK's that they inline have profiles, and the JVM matches the patterns whenever a counter overflows, which took 92 ms of a
+proxy's main thread. The next try should name only what no request runs, such as `jdk.internal.classfile`, and needs a quiet machine.
+
+The second has `Main` build the parser of only the command that is run. It can save at most the 0.3 s above and the compiling that goes with it, which would not
+close the issue. Its gain was not measured, and it came too late for the release.
+
 ## Measurements of release 0.1.0
 
 | Cluster | Machine | `up` returns after |
