@@ -98,6 +98,22 @@ for 4 to 6 s, and checked each count and the number of edges. The builds ran sid
 
 With 16 clients the new build answers sooner, and **takes a fifth more CPU** for each request.
 
+## Faults and overload: 5fb3d0b6
+
+[The page on failures](../docs/failures.md#measured) has the three commands and their main figures. Each ran once, in turns, with 13 s withheld in all.
+
+- **Single faults.** Of the 114 seconds before everything was killed, 22 had a p99 over 50 ms and 6 over 100. Most others were near 30. The aims were two over 50 for a fault, and none over 100.
+- **Everything killed.** `up` began at second 116 and returned at 141. In all, 358,176 requests found no connection, 1,030 lost theirs, and 567 were refused. The last failure was due in
+  second 137. The p99 then fell from 5.0 s to 2.3 s by second 149.
+- **Overload.** Each second, 9,733 requests were refused (p50 655 ms, p99 803) and 31,549 found no connection. No outcome was unknown. The proxy used 3.33 cores and the nodes 2.83.
+  Served traversals met 109 edges on average, where about 155 is usual, so the rate served does not show that the peak could be as high.
+- **The bucket.** The outage itself hardly showed, though no index was built for 73 s. In the second after the bucket had been back for one, 1,488 requests failed with "No replica can answer in time".
+  The lag reached 3.1 s, and then fell by about 0.4 s a second. In the whole run 75 cold traversals failed.
+- **Idle transactions.** Three of the ten seconds were over 100 ms. That run's last warm-up step had a p99 of 124 ms, and its first second 90, so they may not be the cause.
+- **Scans** took 40.4 to 40.9 s, but the load ended after the first 20. Of those seconds, 9 were over 100 ms.
+
+My own time limit ended the last run before its summary line. It had already checked the measured answers, and reported none wrong.
+
 ## Not measured
 
-PostgreSQL with synchronous standbys, a node with 16 cores against 4, the deep shape with 75 edges a vertex, `bench wide` at set rates, and the feed's lag at half of the peak.
+Two nodes of eight that stall, and 10,000 connections. PostgreSQL with synchronous standbys, a node with 16 cores against 4, the deep shape with 75 edges a vertex, `bench wide` at set rates, and the feed's lag at half of the peak.
