@@ -109,3 +109,121 @@ The peaks above have not been measured again. [The journal](cost-of-fixes.md) ha
 | Loading, against the faster peer | 3 times as fast | **Missed**: 1.8, in one load each |
 | Traversals' p99 at half of the peak | 10 ms | Met by release 0.1.0, with 5.6 to 7.3 ms. Not measured since |
 | CPU for each edge met, on ten times the graph | At most 1.3 times | Met by release 0.1.0, with 1.11. Not measured since |
+
+## Tiers
+
+They are single runs on AMD EPYC virtual machines, with memory for 15%. Rates are traversals a second. All but the last row's come from
+`--sweep`, in steps of 12 or 15 s, so they are rough. None of the answers that were checked was wrong. **The aims for the rates are missed.**
+
+| Workload | Size | Cores | Rate in memory | Rate mostly cold | Share | Aim |
+|---|---|---|---|---|---|---|
+| `fraud` | 2 | 6 | 9,000 | 3,200 | 36% | 50% |
+| `recent` | 2 | 6 | 11,500, on three nodes | 5,500, on four | 48% | |
+| `churn` | 4 | 8 | 17,000, as `recent` | Missed 9,000, with the writes' p99 at 60 ms | Under 53% | 80% |
+| `churn --window-percent 12` | 4 | 8 | 17,000 | Missed 7,500, with the writes' p99 at 52 ms | Under 44% | 60% |
+| `churn --no-disk-cache` | 4 | 6 | 15,950, as `recent` | 6,330 | 40% | 60% |
+
+No step of `churn` with a disk cache held. At size 2 the cores also ran the load, on a busy machine. The eight shared a disk with two other
+clusters. The last row has [whole searches](steady-state.md#the-peak-with-no-disk-cache) with `--peak`, on a machine of their own.
+[The journal](packed-cache.md) says what limits each, and [performance](../docs/performance.md) has `churn`
+on several machines.
+
+| Also measured | Result |
+|---|---|
+| `bench storm --restart --storm-rate 20 --size 8.1 --partitions 500 --blob-mib 38 --up=--disk-cache=2g`, on eight cores | Warm traversals had a p99 of 6.4 ms, and new transfers 16. Deletes, a twentieth of the writes, wait for the blob store, and had 63. No cold traversal was refused |
+| `bench misses --size 0.5`, the mean of three passes | A whole-history traversal makes 36 lookups, and costs 13.8 disk reads, 62 KB and 244 µs of CPU |
+| The same, with 128 traversals at once | A lookup's disk read had a p99 of 4.0 ms, against 3.4 beside two |
+
+## A failover with most data cold
+
+With 15% on three nodes and 4,000 traversals a second,
+  [pauses and a kill](bugs/f-nothing-refused-after-failover.md) refused nothing in three runs, and their worst second had a p99
+  of 105 ms. With no disk cache, in one run, that was 590 ms.
+
+## Teams and overload
+
+They are single runs,
+and no checked answer was wrong. Pairs are the p99 of traversals and of writes, in milliseconds.
+
+| Benchmark | Case | Result |
+|---|---|---|
+| `bench cold-teams`, 8 cores | One team floods, beside 100 that send 3,000 traversals a second with 15% of the graph in memory | The others had 47 and 74, against 7 and 19 without it, and no refusals. The first second had 128 and 219 |
+| `bench churn-overload`, the reference cluster | 900 teams offer three times the peak | 121% of the peak was served, and 84% within 50 ms. The p99 was 202 ms. Refusals reached their cap, so most of the excess found no connection |
+
+### Beside a team that strains the limits
+
+Eight teams ran `churn` at 1,500 traversals a second on 8 cores, with their data on a file system in memory, while one more tried 13 extreme
+cases, such as adding 300 MB to one vertex. No process ended, and none of the eight was refused. Over each case their p99 was at most 50 ms,
+except **60 ms beside the loading of lists of 100,000 strings**. Six cases had single seconds over 50 ms, the worst at 105, since a very
+large statement can hold a thread for tens of milliseconds and lengthens the collector's pauses.
+[The journal](large-writes.md#with-quick-connections-moved-away) has each case.
+
+## Identity, payments and laundering
+
+These are single runs of the command above, on 0.6 million edges, against Neo4j Community 2026.08.1 on an AMD EPYC virtual machine that ran
+all the workloads side by side. Neo4j's peaks were given and not searched for, and it held none of them within 50 ms. No read differed when
+asked again.
+
+| Workload | Requests a second | Keystone's cores | Neo4j's | Keystone's p99, ms | Neo4j's |
+|---|---|---|---|---|---|
+| `identity` | 1,275 | 2.5 | 1.3 | 19 | 8 |
+| | 2,550 | 3.9 | 2.9 | 63 | 198 |
+| | 5,100 | 6.8 | 4.7 | 7,864, with refusals | 3,572, with errors |
+| `payments` | 1,050 | 2.2 | 1.5 | 14 | 9 |
+| | 2,100 | 3.7 | 3.1 | 42 | 36 |
+| | 4,200 | 4.4 | 4.9 | 171 | 1,966 |
+| `laundering` | 1,275 | 2.1 | 1.4 | 14 | 7 |
+| | 2,550 | 3.6 | 3.0 | 43 | 35 |
+| | 5,100 | 5.5 | 4.5 | 6,980, with refusals | 100 |
+
+A system that falls behind can exceed its 5 cores, because CPU time is divided by the run's planned length. **The targets are missed.** They
+are 0.6 of Neo4j's CPU at its peak, and no more than its CPU at a quarter of that. At half of the peak, a median should be within 2 ms of
+Neo4j's, and only 4 of the 26 kinds of request are.
+
+## FinBench's reads
+
+`keystone bench finbench` sends LDBC FinBench's 18 reads to both servers, one at a time, on 11.8 million edges. It is not an audited
+FinBench run. In one run on the same machine, **a read took 1.54 ms of Keystone's CPU and 2.37 ms of Neo4j's**. The fifteen reads whose
+figures were kept gave equal answers, with medians of 0.6 to 3.6 ms against Neo4j's 0.9 to 6.1.
+
+## The soak
+
+One run of `bench soak`, with a build shortly before release 0.2.1 and on 8 cores of a busy
+32-core AMD EPYC virtual machine, held 1,628 traversals a second while every edge was replaced twice. It was steady, no request failed, no
+answer was wrong, and the audit passed. Each node had the least memory allowed, which is far more than 15% of so small a graph. A run at
+4,480 a second, on a still earlier build, **was not steady**, and has not been repeated at that rate.
+[The journal](steady-state.md#the-hour) has both.
+
+| Minutes | Traversals' p99 | Writes' p99 | Cores | Live heaps | Stored | Uploads |
+|---|---|---|---|---|---|---|
+| 30 to 40 | 17 ms | 27 ms | 4.29 | 345 MB | 83 MB | 0.69 MB/s |
+| 50 to 60 | 16 ms | 27 ms | 4.22 | 348 MB | 84 MB | 0.70 MB/s |
+
+## The change feed
+
+This alone is of a build between 0.2.1 and 0.3.0.
+In one run of `churn` at a low rate, the feed took at most 4% more CPU, and the p99 from a commit to its event was
+[1.6 to 2.3 s](change-feed.md#measurements).
+
+## Fault tests of release 0.2.1
+
+These are runs of release 0.2.1. Later code has had only [shorter checks](check-of-feed-rights-and-lookups.md). [The journal](verification.md#the-final-check) has their commit, flags and findings. None lost a write
+or gave a wrong answer. Nor did such runs of release 0.2.0, in which testers who read the code then found [many bugs](bugs/README.md).
+
+| Latest run | Size | Result |
+|---|---|---|
+| The simulator | 10,000 seeds | All passed |
+| `verify --seconds 180 --cold --copies --imports` | 67,956 requests, 4 rounds of faults | Passed |
+| `verify --planned` | 42,540 requests | Passed |
+| A separate recorder, through the JavaScript driver | 43 short runs, 289,979 requests, 250 faults | **Four failed:** seven writes took 5.1 to 5.7 s, soon after all processes had started on busy cores. That is a [known issue](../docs/known-issues.md). One run could not finish, by a fault of the recorder's |
+
+The recorder has no check for 38 of the 127 promises that it lists. Power loss and clock jumps on separate machines were last checked for release 0.1.0.
+
+## Single figures
+
+| Page | Figure |
+|---|---|
+| Directory | A dead, late or cut-off leader was noticed after about 30 ms under load, 75 if members had lately stalled, and up to 0.35 s with no proxy. One that lost 1% of its packets was noticed in under 1 s |
+| Deployment | Without the start-up cache, a new leader could pause writes for 0.5 s |
+| Security | A password's hash took about 0.1 s |
+| Testing | A seed of the simulator took 1 to 3 s |

@@ -101,7 +101,7 @@ at a time, and their one run was cut off before it printed its latencies.
 
 ## The peaks
 
-[The manual](../docs/tiers.md#figures) has the table. Two attempts ran several clusters side by side on a machine that ran nothing else, and were spoilt by its one disk:
+[Another entry](earlier-figures.md#tiers) has the table. Two attempts ran several clusters side by side on a machine that ran nothing else, and were spoilt by its one disk:
 with five clusters, writes missed 50 ms even with everything in memory. The second had three, with 8 cores each, at size 4, in steps of 15 s.
 
 | Workload | Step | Traversals' p99 | Writes' p99 |
