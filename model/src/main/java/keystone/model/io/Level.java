@@ -6,7 +6,10 @@ package keystone.model.io;
  */
 public enum Level {
   /** All formats of the first release that had levels, and the stored data of those before it. */
-  FIRST;
+  FIRST,
+
+  /** What the fixes of release 0.3.1 changed. */
+  SECOND;
 
   /** The number of this build's own level. */
   public static final int NEWEST = values().length;
