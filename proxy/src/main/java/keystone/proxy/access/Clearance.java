@@ -2,10 +2,8 @@ package keystone.proxy.access;
 
 import static keystone.proxy.access.Rights.forbidden;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -15,6 +13,7 @@ import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.proxy.access.Reliance.Need;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
@@ -27,61 +26,70 @@ import org.jspecify.annotations.Nullable;
  * against what it has already done.
  */
 public final class Clearance {
-  /** Takes what a refusal says that the user may not do. */
-  private record Need(String what, Predicate<Rights> isMet) {}
+  /** What a statement in batches shares with each of them. */
+  private static final class Standing {
+    Principal principal = Principal.UNLIMITED;
 
-  final Touched written = new Touched();
-  private final Touched read = new Touched();
+    /** Of the statements that were answered and the batches that ended. No replay undoes those. */
+    final Reliance settled = new Reliance();
+  }
 
-  private final Map<Object, Need> needs = new LinkedHashMap<>(0);
+  private final Standing standing;
 
-  private Principal principal = Principal.UNLIMITED;
+  /** Of the current try of the current statement. */
+  final Reliance unsettled = new Reliance();
 
   /** Null while nothing is audited. */
   @Nullable AuditedAccess audited;
 
+  public Clearance() {
+    this(new Standing());
+  }
+
+  private Clearance(Standing standing) {
+    this.standing = standing;
+  }
+
   /** For a request that is no transaction. Throws if the identity no longer holds. */
   public static Clearance of(Identity identity, Catalog catalog) {
     Clearance clearance = new Clearance();
-    clearance.principal = new Principals().of(identity, catalog);
+    clearance.standing.principal = new Principals().of(identity, catalog);
     return clearance;
   }
 
   /** Takes these rights in place of the former, or throws if they do not cover what was needed. */
   void renew(Principal current, Catalog catalog) {
-    if (current.equals(principal)) {
-      return;
+    Principal former = principal();
+    if (!current.equals(former)) {
+      standing.settled.requireKept(former.rights, current.rights, catalog);
+      unsettled.requireKept(former.rights, current.rights, catalog);
+      standing.principal = current;
     }
-    for (Need need : needs.values()) {
-      if (!need.isMet.test(current.rights)) {
-        throw forbidden(need.what);
-      }
-    }
-    read.lost(principal.rights, current.rights, Rights.READS, catalog)
-        .ifPresent(element -> {
-          throw forbidden("read " + element + " as it could when the transaction did");
-        });
-    written
-        .lost(principal.rights, current.rights, Rights.WRITES, catalog)
-        .ifPresent(element -> {
-          throw forbidden("write " + element + " as it could when the transaction did");
-        });
-    principal = current;
   }
 
-  /** Comes before a replay, which needs anew whatever it does. */
+  /** Comes after work whose outcome the client has, or will get. */
+  public void settle() {
+    standing.settled.addAll(unsettled);
+    unsettled.clear();
+  }
+
+  /** Comes before another try of the current statement, which needs anew whatever it does. */
   public void forgetNeeds() {
-    needs.clear();
-    read.clear();
-    written.clear();
+    unsettled.clear();
+  }
+
+  /** For the statement's next batch, which answers for all that the statement has done so far. */
+  public Clearance forBatch() {
+    settle();
+    return new Clearance(standing);
   }
 
   Principal principal() {
-    return principal;
+    return standing.principal;
   }
 
   public List<String> roles() {
-    return principal.rights.roles();
+    return principal().rights.roles();
   }
 
   /** Throws if the user may run no statement of this kind. Anyone may change its own password. */
@@ -89,15 +97,15 @@ public final class Clearance {
     if (kind == PreparedStatement.Kind.ADMINISTRATIVE) {
       return;
     }
-    if (principal.rights.mustChangePassword()) {
+    if (principal().rights.mustChangePassword()) {
       throw new KeystoneException(
           ErrorCode.PASSWORD_EXPIRED,
           "This user must change its password first: ALTER CURRENT USER SET PASSWORD FROM 'old' TO 'new'");
     }
-    if (!principal.hasAccess) {
+    if (!principal().hasAccess) {
       throw forbidden("access the database");
     }
-    if (!principal.writesSome
+    if (!principal().writesSome
         && (kind == PreparedStatement.Kind.WRITE || kind == PreparedStatement.Kind.READ_WRITE)) {
       throw forbidden("write");
     }
@@ -122,16 +130,16 @@ public final class Clearance {
   }
 
   private boolean uses(Object key, Need need) {
-    boolean met = need.isMet.test(principal.rights);
+    boolean met = need.isMet().test(principal().rights);
     if (met) {
-      needs.put(key, need);
+      unsettled.needs.put(key, need);
     }
     return met;
   }
 
   /** Those on whom the user has a privilege, and itself. The transaction now needs that. */
   public UserSet users(Action action, String self) {
-    Rights held = principal.rights;
+    Rights held = principal().rights;
     boolean others = held.allows(action);
     require(
         action.words().toLowerCase(Locale.ROOT) + "s of those users any longer",
@@ -147,13 +155,13 @@ public final class Clearance {
   }
 
   public Visibility visibility(Catalog catalog) {
-    return principal.readsAll ? Visibility.ALL : principal.graph(catalog);
+    return principal().readsAll ? Visibility.ALL : principal().graph(catalog);
   }
 
   /** Comes before a read that goes round {@link #open}, and may give anything that is visible. */
   public void readsEverything(Catalog catalog) {
-    read.addLabel(ReadSpec.ANY_LABEL);
-    read.addType(ReadSpec.ANY_LABEL);
+    unsettled.read.addLabel(ReadSpec.ANY_LABEL);
+    unsettled.read.addType(ReadSpec.ANY_LABEL);
     if (audited != null) {
       audited.reading(Target.NODE, ReadSpec.ANY_LABEL, _ -> true, visibility(catalog));
       audited.reading(Target.RELATIONSHIP, ReadSpec.ANY_LABEL, _ -> true, visibility(catalog));
@@ -162,7 +170,7 @@ public final class Clearance {
 
   /** Starts a read of the part of a graph that the user may see. */
   public Read open(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
-    read.add(spec, input);
+    unsettled.read.add(spec, input);
     Read visible = openVisible(graph, spec, input, guess);
     return audited == null
         ? visible
@@ -170,12 +178,12 @@ public final class Clearance {
   }
 
   private Read openVisible(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
-    if (principal.readsAll) {
+    if (principal().readsAll) {
       return graph.openUnfiltered(spec, input, guess);
     }
     Catalog catalog = graph.catalog();
     return new ReadFilter(
-            principal.graph(catalog), catalog, graph::openUnfiltered, graph::checkpoint)
+            principal().graph(catalog), catalog, graph::openUnfiltered, graph::checkpoint)
         .open(spec, input, guess);
   }
 }

@@ -19,7 +19,7 @@ public final class RightsWatch {
   /** A change of a user is promised to reach open transactions within 200 ms. */
   private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(150);
 
-  private final Clearance clearance = new Clearance();
+  private final Clearance clearance;
   private final RightsNews news;
   private final Lifeline lifeline;
   private final Identity identity;
@@ -31,7 +31,13 @@ public final class RightsWatch {
   private @Nullable User userAsLeft;
 
   /** Every earlier change comes with the transaction's snapshot. */
-  public RightsWatch(RightsNews news, Lifeline lifeline, Identity identity, AuditTrail trail) {
+  public RightsWatch(
+      RightsNews news,
+      Lifeline lifeline,
+      Identity identity,
+      AuditTrail trail,
+      Clearance clearance) {
+    this.clearance = clearance;
     this.trail = trail;
     this.news = news;
     this.lifeline = lifeline;

@@ -30,6 +30,11 @@ final class Touched {
     }
   }
 
+  void addAll(Touched other) {
+    labels.or(other.labels);
+    types.or(other.types);
+  }
+
   void clear() {
     labels.clear();
     types.clear();

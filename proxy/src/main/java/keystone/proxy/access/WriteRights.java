@@ -170,7 +170,7 @@ public final class WriteRights implements WriteGuard {
     if (clearance.audited != null) {
       clearance.audited.writing(Target.NODE, vertex.label(), properties);
     }
-    clearance.written.addLabel(vertex.label());
+    clearance.unsettled.written.addLabel(vertex.label());
     return clearance.principal().writesAll;
   }
 
@@ -178,7 +178,7 @@ public final class WriteRights implements WriteGuard {
     if (clearance.audited != null) {
       clearance.audited.writing(Target.RELATIONSHIP, edge.type(), properties);
     }
-    clearance.written.addType(edge.type());
+    clearance.unsettled.written.addType(edge.type());
     return clearance.principal().writesAll;
   }
 

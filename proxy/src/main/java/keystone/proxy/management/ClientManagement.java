@@ -245,7 +245,8 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         CatalogDraft draft = new CatalogDraft(latest, administration.knownVersion(), latest);
         draft.add(plan.apply(draft));
         CatalogCommit commit =
-            new CatalogCommit(administration, draft, guard, caller.lifeline(), () -> {});
+            new CatalogCommit(
+                administration, draft, guard, caller.lifeline(), caller::reviewRights);
         caller.publish(draft, commit::publishAlone);
         caller.effects().note(Extent.ADMINISTRATIVE_CALL);
         // The statement goes on.

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.access.AuditTrail;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.RightsWatch;
 import keystone.proxy.admission.TransactionMeter;
@@ -66,7 +67,8 @@ final class AttemptSeries {
       TransactionServices services,
       TransactionOptions options,
       Identity identity,
-      AuditTrail audit) {
+      AuditTrail audit,
+      Clearance clearance) {
     this.services = services;
     this.graph = services.graph();
     this.checkpoint = options.checkpoint();
@@ -88,7 +90,7 @@ final class AttemptSeries {
                 options.client().protocol(),
                 options.metadata()),
             lifeline,
-            new RightsWatch(services.rights(), lifeline, identity, audit),
+            new RightsWatch(services.rights(), lifeline, identity, audit, clearance),
             new AdministrativeCalls(options.readOnly()),
             new LastingEffects());
     this.history = new History(client.calls());
@@ -320,8 +322,8 @@ final class AttemptSeries {
     }
     Administration.requireFormed(snapshot);
     meter.start();
+    client.reviewRights();
     if (idempotencyKey != null) {
-      client.reviewRights();
       client.clearance().admit(PreparedStatement.Kind.WRITE);
       idempotencyKey.requireUnused(fresh);
     }

@@ -9,6 +9,7 @@ import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.AuditTrail;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.AttemptMode;
@@ -47,12 +48,20 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   public ProxyTransaction(
       TransactionServices services, TransactionOptions options, Identity identity) {
+    this(services, options, identity, new Clearance());
+  }
+
+  private ProxyTransaction(
+      TransactionServices services,
+      TransactionOptions options,
+      Identity identity,
+      Clearance clearance) {
     this.services = services;
     this.loop = services.graph().loop();
     this.options = options;
     this.identity = identity;
     this.audit = new AuditTrail(identity, options.client().host(), this::id);
-    this.attempts = new AttemptSeries(services, options, identity, audit);
+    this.attempts = new AttemptSeries(services, options, identity, audit, clearance);
     this.bill =
         new StatementBill(
             services.management().activity().costs(), attempts.meter, loop, identity.team());
@@ -197,6 +206,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     } catch (KeystoneException e) {
       throw explain(e);
     } finally {
+      attempts.client.clearance().settle();
       bill.addElapsed(loop.nowNanos() - startNanos);
     }
   }
@@ -296,7 +306,8 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   /** A transaction of the same user, with the same options. */
   private ProxyTransaction beginBatch() {
     services.screenBatch().run();
-    ProxyTransaction batch = new ProxyTransaction(services, options, identity);
+    ProxyTransaction batch =
+        new ProxyTransaction(services, options, identity, attempts.client.clearance().forBatch());
     batch.attempts.meter.continueStatement();
     batch.text = text;
     batch.redactedText = redactedText;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
+import keystone.query.PreparedStatement;
 import keystone.runtime.Fiber;
 import keystone.wire.storage.Prepare;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,60 @@ final class ChangedRightsTest {
         () -> cluster.messages.stream().filter(Prepare.class::isInstance).count() > 20);
     change("setUser('ana', {team: 'other'})");
     assertThat(cluster.await(outcome)).startsWith("PARTLY_APPLIED: Transactions committed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READ {net} ON GRAPH * NODES Bill, true",
+    "TRAVERSE ON GRAPH * NODES Bill, true",
+    "TRAVERSE ON GRAPH * NODES Secret, false"
+  })
+  void batchesEndWithARightThatEarlierOnesUsed(String denied, boolean ends) {
+    run("UNWIND range(1, 40) AS i CREATE (:Bill {id: i, net: 1, total: 5})");
+    String text =
+        "UNWIND range(1, 40) AS i CALL (i) { MATCH (b:Bill {id: i}) SET b.total = b.net * 2 }"
+            + " IN TRANSACTIONS OF 1 ROW ON ERROR CONTINUE";
+    // The third batch has passed its last check of rights, and the fourth has not begun.
+    CompletableFuture<Boolean> changed = new CompletableFuture<>();
+    int[] batches = {0};
+    CompletableFuture<String> outcome =
+        begin()
+            .start(transaction -> {
+              PreparedStatement pausing =
+                  new PausingStatement(
+                      transaction.prepare(text),
+                      () -> {
+                        if (++batches[0] == 3) {
+                          Fiber.await(changed);
+                        }
+                      });
+              transaction.runAndCommit(pausing, Map.of(), _ -> {});
+              return "ok";
+            });
+    cluster.runUntil(() -> batches[0] == 3);
+    run("DENY " + denied + " TO PUBLIC");
+    cluster.simulation.runFor(PROMISE);
+    changed.complete(true);
+
+    assertThat(cluster.await(outcome))
+        .startsWith(ends ? "FORBIDDEN: Transactions committed: 3." : "ok");
+    run("REVOKE DENY " + denied + " FROM PUBLIC");
+    assertThat(run("MATCH (b:Bill) RETURN count(b.total), sum(b.total)"))
+        .isEqualTo(ends ? "[40, 191]" : "[40, 80]");
+  }
+
+  @Test
+  void aReplayKeepsWhatAnsweredStatementsNeeded() {
+    run("GRANT USER MANAGEMENT ON DBMS TO PUBLIC");
+    run("GRANT ROLE admin TO ana");
+    OpenTransaction open = begin();
+    open.run("ALTER USER root SET PASSWORD 'chosen by ana'");
+    run("MATCH (n:Note) SET n.v = 1");
+    open.run("MATCH (n:Note) SET n.v = coalesce(n.v, 0) + 1");
+
+    change("assignRoles(['admin'], ['ana'], false)");
+
+    assertThat(open.commit()).startsWith("FORBIDDEN");
   }
 
   private static String pull(Transaction transaction) {
