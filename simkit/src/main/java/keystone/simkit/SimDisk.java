@@ -1,7 +1,9 @@
 package keystone.simkit;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,21 +80,22 @@ public final class SimDisk implements Disk {
   /** Closing it zeroes its memory, which fails the checksums of whoever still reads it. */
   @Override
   public SwapSpace newSwapSpace() {
-    List<MemorySegment> segments = new ArrayList<>();
+    Arena lifetime = Arena.ofConfined();
     return new SwapSpace() {
+      /** The collector frees the memory, since a process that is killed closes nothing. */
       @Override
+      @SuppressWarnings("restricted")
       public MemorySegment allocate(int sizeBytes) throws IOException {
         if (full) {
           throw new IOException("No space left on device");
         }
-        long[] memory = new long[Math.ceilDiv(sizeBytes, Long.BYTES)];
-        segments.add(MemorySegment.ofArray(memory).asSlice(0, sizeBytes));
-        return segments.getLast();
+        MemorySegment memory = Arena.ofAuto().allocate(sizeBytes, Long.BYTES);
+        return memory.reinterpret(lifetime, _ -> Reference.reachabilityFence(memory));
       }
 
       @Override
       public void close() {
-        segments.forEach(segment -> segment.fill((byte) 0));
+        lifetime.close();
       }
     };
   }

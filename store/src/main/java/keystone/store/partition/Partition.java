@@ -44,7 +44,7 @@ public final class Partition implements AutoCloseable {
   // Readers race on this, and may lose counts.
   private volatile long hiddenRowsRead;
   private long writtenRowBytes;
-  private boolean closed;
+  private volatile boolean closed;
   private final Runnable forgetFilters = this::forgetIndexFilters;
   private final LongSupplier bookkeeping = this::bookkeepingBytes;
 
@@ -292,7 +292,12 @@ public final class Partition implements AutoCloseable {
         view.imports().stream().filter(layer -> !isCommittedBy(next.version(), layer)).toList());
   }
 
-  /** Lets go of the segments. A reader that still has the partition reads it correctly. */
+  /** Any thread. */
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Lets go of the segments. No read may begin or resume, since the swap space goes too (F8). */
   @Override
   public void close() {
     if (!closed) {

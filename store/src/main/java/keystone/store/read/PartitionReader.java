@@ -82,6 +82,7 @@ public final class PartitionReader {
     if (task.fetches == null) {
       task.fetches = new Fetches(tiers);
     }
+    task.forgetClosedCopies();
     Fetches fetches = task.fetches;
     boolean sampled = countRead();
     ReadAttempt attempt = newAttempt(task, fetches, sampled);

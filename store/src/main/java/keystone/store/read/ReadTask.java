@@ -63,6 +63,16 @@ public final class ReadTask {
     return wantedBytes + partialBytes();
   }
 
+  /** A copy that was dropped while the task waited is refused like one that was never held. */
+  void forgetClosedCopies() {
+    for (int target = 0; target < partitions.length; target++) {
+      Partition partition = partitions[target];
+      if (partition != null && partition.isClosed()) {
+        partitions[target] = null;
+      }
+    }
+  }
+
   long partialBytes() {
     return partial == null ? 0 : partial.context.replyBytes;
   }
