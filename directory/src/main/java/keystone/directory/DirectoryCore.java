@@ -18,6 +18,7 @@ import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.RollCall;
 import keystone.directory.consensus.SlowMembers;
 import keystone.directory.consensus.Succession;
+import keystone.directory.leader.ArchiveLag;
 import keystone.directory.leader.HeardNodes;
 import keystone.directory.leader.Leader;
 import keystone.directory.state.Command;
@@ -65,6 +66,7 @@ public final class DirectoryCore implements Receiver {
   private final QuorumClock clock;
   private final MemberLevels memberLevels;
   private final RetentionAges retentionAges;
+  private final ArchiveLag archiveLag;
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
   private final UnheardNodes unheardNodes;
@@ -94,6 +96,7 @@ public final class DirectoryCore implements Receiver {
     this.position = position;
     this.shape = shape;
     retentionAges = new RetentionAges(loop);
+    archiveLag = new ArchiveLag(loop);
     forwarder = new TickForwarder(network);
     unheardNodes = new UnheardNodes(loop);
     electionTimeout = new ElectionTimeout(loop, log::term, log::setElectionTimeout);
@@ -277,6 +280,7 @@ public final class DirectoryCore implements Receiver {
             slowMembers,
             clock,
             retentionAges.all(),
+            archiveLag,
             state,
             members,
             position,
@@ -313,6 +317,7 @@ public final class DirectoryCore implements Receiver {
       state.apply(version, entry);
       followLevel();
       retentionAges.follow(state.image().catalog());
+      archiveLag.follow(state);
       if (leader != null) {
         leader.applied();
       }
@@ -334,6 +339,7 @@ public final class DirectoryCore implements Receiver {
       state = DirectoryState.restore(snapshot);
       followLevel();
       retentionAges.follow(state.image().catalog());
+      archiveLag.follow(state);
     }
 
     @Override

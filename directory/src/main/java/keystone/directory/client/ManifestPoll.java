@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.io.ByteReader;
@@ -19,9 +18,14 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Placement;
 import keystone.wire.storage.PinnedManifests;
 
-/** Asks each partition's current primary for its manifest at a pinned version, until all have. */
+/**
+ * Asks each partition for its manifest at a pinned version, until all have answered. While none
+ * does, it asks their in-sync copies in turn, since it may be cut off from a primary (A13).
+ */
 public final class ManifestPoll {
   private static final int ROUND_MILLIS = 100;
 
@@ -51,8 +55,8 @@ public final class ManifestPoll {
     int count = images.get().partitionCount();
     try {
       while (found.size() < count) {
-        requireHope(count);
         ask(images.get());
+        requireHope(count);
         progress.accept((double) found.size() / count);
         Fiber.sleep(MILLISECONDS.toNanos(ROUND_MILLIS));
       }
@@ -82,11 +86,10 @@ public final class ManifestPoll {
   }
 
   private void ask(ClusterImage image) {
-    IntStream.range(0, image.partitionCount())
-        .boxed()
-        .filter(partition -> !found.containsKey(partition))
-        .filter(partition -> image.isAlive(image.placement(partition).primary()))
-        .collect(Collectors.groupingBy(partition -> image.placement(partition).primary().node()))
+    image.placements().stream()
+        .filter(placement -> !found.containsKey(placement.partition()))
+        .filter(placement -> image.isAlive(copyToAsk(placement)))
+        .collect(Collectors.groupingBy(placement -> copyToAsk(placement).node()))
         .forEach((node, partitions) ->
             links
                 .computeIfAbsent(
@@ -95,7 +98,11 @@ public final class ManifestPoll {
                     new PinnedManifests.Request(
                         image.clusterId(),
                         version,
-                        partitions.stream().mapToInt(Integer::intValue).toArray())));
+                        partitions.stream().mapToInt(Placement::partition).toArray())));
+  }
+
+  private CopyId copyToAsk(Placement placement) {
+    return placement.inSync().get(quietRounds % placement.inSync().size());
   }
 
   private void receive(Peer from, int tag, ByteReader body) {

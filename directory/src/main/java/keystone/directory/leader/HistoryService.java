@@ -3,9 +3,7 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
@@ -26,8 +24,6 @@ final class HistoryService {
   private final Deltas deltas;
   private final ClusterClock clock;
   private final Supplier<List<Integer>> lostPartitions;
-  private long frontier;
-  private long upToDateAtNanos;
 
   HistoryService(
       Loop loop,
@@ -42,7 +38,6 @@ final class HistoryService {
     this.rounds = rounds;
     this.deltas = deltas;
     this.clock = clock;
-    upToDateAtNanos = loop.nowNanos();
   }
 
   void receive(Peer from, HistoryRequest request) {
@@ -63,25 +58,6 @@ final class HistoryService {
               request.command(), timeMillis(), clock.time().membersSeconds()));
       rounds.afterNext(answer);
     }
-  }
-
-  void check() {
-    long latest = state.history().bounds(state.version()).frontier();
-    if (latest != frontier || latest >= state.changedAt()) {
-      frontier = latest;
-      upToDateAtNanos = loop.nowNanos();
-    }
-  }
-
-  /** What operators are told of an archive that has not moved for a minute. */
-  Optional<String> stalled() {
-    Duration behind = Duration.ofNanos(loop.nowNanos() - upToDateAtNanos);
-    return behind.toMinutes() == 0
-        ? Optional.empty()
-        : Optional.of(
-            "The archive lacks the writes of the last "
-                + behind.toSeconds()
-                + " s. It needs every partition, and the bucket");
   }
 
   private HistoryReply reply(HistoryRequest request) {

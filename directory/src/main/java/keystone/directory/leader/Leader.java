@@ -54,6 +54,7 @@ public final class Leader implements Receiver {
   private final NodeService nodes;
   private final AdminService admin;
   private final HistoryService checkpoints;
+  private final ArchiveLag archiveLag;
   private final Retentions retentions;
   private final StalledJobs stalledJobs;
   private final HeardNodes heardNodes;
@@ -77,6 +78,7 @@ public final class Leader implements Receiver {
       SlowMembers slowMembers,
       QuorumClock membersClock,
       List<RetentionAge> retentionAges,
+      ArchiveLag archiveLag,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -85,6 +87,7 @@ public final class Leader implements Receiver {
       HeardNodes heardNodes,
       Consumer<Witness> refuted) {
     this.refuted = refuted;
+    this.archiveLag = archiveLag;
     this.heardNodes = heardNodes;
     history = new History(state);
     this.loop = loop;
@@ -270,7 +273,6 @@ public final class Leader implements Receiver {
       ticks.check();
       nodes.check();
       retentions.check();
-      checkpoints.check();
       stalledJobs.check();
       // The first placement makes the image large, and so slow to reach a node that still lacks it.
       if (state.image().partitionCount() > 0 || detector.allHeard()) {
@@ -282,7 +284,7 @@ public final class Leader implements Receiver {
 
   private List<String> describeStalledJobs() {
     return Stream.of(
-            stalledJobs.describe(), retentions.stalled().stream(), checkpoints.stalled().stream())
+            stalledJobs.describe(), retentions.stalled().stream(), archiveLag.stalled().stream())
         .flatMap(lines -> lines)
         .toList();
   }

@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.directory.client.NodeAgent;
+import keystone.node.bucket.BucketWatch;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
+import keystone.runtime.Fiber;
 import keystone.store.manifest.Manifest;
 import keystone.store.partition.Partition;
 import keystone.wire.Peer;
@@ -21,14 +23,16 @@ final class ChangeReads {
   private final NodeParts node;
   private final NodeAgent agent;
   private final HistoryUploads uploads;
+  private final BucketWatch bucket;
 
   /** The requests that wait for the change feed's records, by their ids. */
   private final Map<Long, Duty> capturing = new HashMap<>();
 
-  ChangeReads(NodeParts node, NodeAgent agent, HistoryUploads uploads) {
+  ChangeReads(NodeParts node, NodeAgent agent, HistoryUploads uploads, BucketWatch bucket) {
     this.node = node;
     this.agent = agent;
     this.uploads = uploads;
+    this.bucket = bucket;
   }
 
   void answer(Peer from, ReadChanges request) {
@@ -67,7 +71,11 @@ final class ChangeReads {
             for (int at = 0; at < chunks.size(); at++) {
               capture.add(copies.get(at), request.cursors().get(at).after(), chunks.get(at));
             }
-            answer = capture.finish();
+            List<ChangesReply.Chunk> captured = capture.finish();
+            if (!capture.uploaded().isEmpty()) {
+              Fiber.await(bucket.confirm(capture.uploaded()));
+            }
+            answer = captured;
           } finally {
             from.send(new ChangesReply(request.id(), false, answer));
           }

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import keystone.blob.Urgency;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
+import keystone.model.io.Level;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.wire.directory.ClusterImage;
@@ -22,8 +23,7 @@ import keystone.wire.history.HistoryState;
  * block the calling fiber.
  */
 final class Epochs {
-
-  private final NodeCalls calls;
+  private final Shards shards;
 
   /** A turn may have begun just before the last epoch was logged. */
   private long leastFrontier;
@@ -32,7 +32,7 @@ final class Epochs {
   private EpochLinks lastLinks = EpochLinks.NONE;
 
   Epochs(NodeCalls calls) {
-    this.calls = calls;
+    shards = new Shards(calls);
   }
 
   /** Archives all from the frontier to the turn's version. */
@@ -43,7 +43,7 @@ final class Epochs {
     if (after < leastFrontier) {
       return;
     }
-    List<ChangeFileRef> files = Shards.archive(calls, now, image, image.placements(), after);
+    List<ChangeFileRef> files = shards.archive(now, image, image.placements(), after);
     Catalog changed = image.catalog().version() > after ? image.catalog() : null;
     Epoch epoch =
         new Epoch(
@@ -62,14 +62,27 @@ final class Epochs {
             .put(nonce -> turn.layout().epoch(epoch, encoded.remaining(), nonce), encoded);
     lastHeader = header;
     lastLinks = epoch.links();
-    // After a long stall, its first spills may have been swept.
-    Stream<String> needed =
-        files.stream()
-            .filter(file -> file.through() > turn.state().archive().start())
-            .map(ChangeFileRef::name);
+    Stream<String> needed = unconfirmed(files, turn).map(ChangeFileRef::name);
     turn.confirm(Stream.concat(needed, Stream.of(header)).toList());
     turn.log(new HistoryCommand.Advance(after, now.version(), header));
     leastFrontier = after + 1;
+  }
+
+  /**
+   * Only shards' files, which span the epoch, are left to the coordinator (A5). But a node of the
+   * first level leaves it its feed records too, and those cannot be told from spills. After a long
+   * stall, the first spills may have been swept.
+   */
+  private static Stream<ChangeFileRef> unconfirmed(List<ChangeFileRef> files, Coordinator turn) {
+    HistoryState.Archive archive = turn.state().archive();
+    boolean hasFirstLevelNode =
+        turn.image().nodes().stream()
+            .anyMatch(node -> node.alive() && !Level.SECOND.isIn(node.levels().newest()));
+    return files.stream()
+        .filter(file -> file.through() > archive.start())
+        .filter(file ->
+            hasFirstLevelNode
+                || (file.after() == archive.frontier() && file.through() == turn.now().version()));
   }
 
   /** They reach back as far as a cursor of the change feed can (D4). */

@@ -27,6 +27,7 @@ final class FeedCapture {
   private final EndProperties ends;
   private final LocalReads reads;
   private final List<Output> outputs = new ArrayList<>();
+  private final List<String> uploaded = new ArrayList<>();
   private long heldBytes;
 
   /** One chunk's records so far. */
@@ -61,6 +62,7 @@ final class FeedCapture {
       heldBytes -= held.size();
       held = new ByteWriter();
       files.add(uploads.put(layout, file, after, chunk.through()));
+      uploaded.add(files.getLast().name());
     }
 
     ChangesReply.Chunk result() {
@@ -99,5 +101,10 @@ final class FeedCapture {
   List<ChangesReply.Chunk> finish() {
     reads.finish();
     return outputs.stream().map(Output::result).toList();
+  }
+
+  /** The names of the objects that it has made. */
+  List<String> uploaded() {
+    return uploaded;
   }
 }

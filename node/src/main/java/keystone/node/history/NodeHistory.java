@@ -82,7 +82,7 @@ public final class NodeHistory {
     directory = new HistoryClient(loop, network, members, () -> agent.image().clusterId());
     uploads = new HistoryUploads(loop, blobs);
     calls = new NodeCalls(loop, network);
-    reads = new ChangeReads(node, agent, uploads);
+    reads = new ChangeReads(node, agent, uploads, bucket);
     epochs = new Epochs(calls);
     schedule = new CheckpointSchedule(node.settings().history());
     looking = new Duty(loop);

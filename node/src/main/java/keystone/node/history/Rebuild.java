@@ -115,7 +115,7 @@ public final class Rebuild {
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
     ReadAhead.forEach(
-        Shards.archive(calls, now, image, others, point.version()),
+        new Shards(calls).archive(now, image, others, point.version()),
         file -> blobs.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT),
         (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, mending::follow));
     Map<Integer, Manifest> manifests = mending.finish();

@@ -54,7 +54,7 @@ final class ShardWriter {
     this.fileBytes = (long) ANSWERS_AT_ONCE * transferBytes;
   }
 
-  /** Throws if any node refuses or is silent. The next epoch then tries with later placements. */
+  /** Throws if any node refuses or is silent. */
   List<ChangeFileRef> run() {
     ArrayDeque<Remainder> waiting = new ArrayDeque<>();
     order

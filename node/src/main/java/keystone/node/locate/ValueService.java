@@ -17,7 +17,6 @@ import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
 import keystone.wire.locate.ReadValues;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +86,7 @@ public final class ValueService {
   }
 
   private @Nullable Partition inSync(Placement placement) {
-    CopyId copy = placement.copyOn(agent.node());
     Replica replica = parts.replicas().find(placement.partition());
-    return copy == null || replica == null || copy.incarnation() != agent.incarnation()
-        ? null
-        : replica.served(copy.serial());
+    return replica == null ? null : replica.inSync(placement, agent);
   }
 }

@@ -1,12 +1,15 @@
 package keystone.node.replica;
 
 import java.util.List;
+import keystone.directory.client.NodeAgent;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.io.ByteWriter;
 import keystone.node.log.LogEntries;
 import keystone.node.log.PartitionLog;
 import keystone.store.partition.Partition;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Placement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,12 @@ public final class Replica {
   public @Nullable Partition served(int askedSerial) {
     Served current = served;
     return current != null && current.serial == askedSerial ? current.data : null;
+  }
+
+  /** The copy's data, if the placement has it in its in-sync set. */
+  public @Nullable Partition inSync(Placement placement, NodeAgent agent) {
+    CopyId id = placement.copyOn(agent.node());
+    return id == null || id.incarnation() != agent.incarnation() ? null : served(id.serial());
   }
 
   /** Any thread may call. The count is only an estimate, so a lost update does no harm. */

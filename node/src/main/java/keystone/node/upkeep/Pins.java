@@ -1,21 +1,16 @@
 package keystone.node.upkeep;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import keystone.directory.client.NodeAgent;
-import keystone.model.io.ByteWriter;
-import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.PinRequest;
-import keystone.wire.storage.PinnedManifests;
 
 /**
  * The versions that readers have pinned (F5), as the directory tells them. A flush that passes one
@@ -26,22 +21,17 @@ public final class Pins {
   /** An update that was overtaken on the way must not end a pin. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int MAX_REPLY_BYTES = 1 << 20;
   private static final long NONE = -1;
 
   private final Loop loop;
-  private final Primaries primaries;
-  private final NodeAgent agent;
   private final NavigableMap<Long, Heard> pins = new TreeMap<>();
   private long awaited = NONE;
 
   private record Heard(long leader, long atNanos) {}
 
   /** Starts with the pins that the node's logs show, as if from an earlier leader. */
-  public Pins(NodeParts node, Primaries primaries, NodeAgent agent) {
+  public Pins(NodeParts node) {
     this.loop = node.loop();
-    this.primaries = primaries;
-    this.agent = agent;
     Heard recovered = new Heard(NONE, loop.nowNanos());
     node.replicas().all().stream()
         .flatMap(replica -> Stream.ofNullable(replica.copy()))
@@ -67,31 +57,11 @@ public final class Pins {
     }
   }
 
-  /** Gives the manifests that are ready, and has the others made. */
-  public PinnedManifests answer(PinnedManifests.Request request) {
-    long version = request.version();
-    List<PinnedManifests.Entry> found = new ArrayList<>();
-    if (request.clusterId() != agent.image().clusterId() || agent.incarnation() == 0) {
-      return new PinnedManifests(version, found, false);
-    }
+  /** Has the partitions that this node leads flushed past a pinned version. */
+  void await(long version) {
     if (pins.containsKey(version)) {
       awaited = Math.max(awaited, version);
     }
-    boolean lost = false;
-    int sizeBytes = 0;
-    for (int partition : request.partitions()) {
-      Primary primary = primaries.get(partition);
-      Manifest installed = primary == null ? Manifest.EMPTY : primary.copy().data().manifest();
-      Manifest pinned = installed.pinnedAt(version);
-      lost |= pinned == null && installed.version() > version;
-      if (pinned != null && sizeBytes < MAX_REPLY_BYTES) {
-        ByteWriter out = new ByteWriter();
-        pinned.write(out);
-        found.add(new PinnedManifests.Entry(partition, out.toArray()));
-        sizeBytes += out.size();
-      }
-    }
-    return new PinnedManifests(version, found, lost);
   }
 
   SortedSet<Long> versions() {
