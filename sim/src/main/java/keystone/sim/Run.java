@@ -26,6 +26,7 @@ import keystone.sim.fault.Fault;
 import keystone.sim.fault.Nemesis;
 import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
+import keystone.sim.workload.Closures;
 import keystone.sim.workload.FeedFollower;
 import keystone.sim.workload.History;
 import keystone.sim.workload.Migrations;
@@ -302,6 +303,7 @@ public final class Run {
     repeat(proxy, 1, client::askOne);
     repeat(proxy, 3, () -> new Seating(client).doAnything());
     repeat(proxy, 20, () -> new Migrations(client).migrate());
+    repeat(proxy, 20, new Closures(client)::closeAnyLabel);
     if (feed != null) {
       startFeedClients(proxy, feed);
     }

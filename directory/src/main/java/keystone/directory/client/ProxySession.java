@@ -378,7 +378,9 @@ public final class ProxySession {
       ClusterImage image = latest.image().with(ImageDelta.decode(reply.delta()));
       loop.level().hear(image.level());
       proxies = Math.max(1, image.proxyCount());
-      fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
+      if (image.catalog().fenceVersion() != latest.image().catalog().fenceVersion()) {
+        fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
+      }
       latest =
           new ReadVersion(
               reply.version(),

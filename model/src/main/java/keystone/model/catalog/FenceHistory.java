@@ -25,6 +25,8 @@ public record FenceHistory(List<Rise> rises) {
   /**
    * It concerns the writes in its scope that were planned up to this fence version.
    *
+   * @param fromVersion does not identify it: an entry's second rise starts from that entry's
+   *     version, as does the next entry's first
    * @param digests of what has been closed, as in a {@link CatalogLock}, whose writes it concerns
    *     too
    */
@@ -40,19 +42,26 @@ public record FenceHistory(List<Rise> rises) {
     return new FenceHistory(List.copyOf(kept));
   }
 
-  /** A later catalog's history, continued back into this one if the two overlap. */
+  /**
+   * A later catalog's history, continued back into this one if the two overlap. Several rises can
+   * start from one version, and the later history may have forgotten only some of those, so the
+   * version at which they meet takes its rises from both.
+   */
   public FenceHistory followedBy(FenceHistory later) {
     if (rises.isEmpty()
         || later.rises.isEmpty()
         || later.rises.getFirst().fromVersion > rises.getLast().fromVersion) {
       return later;
     }
-    long known = rises.getLast().fromVersion;
-    if (later.rises.getLast().fromVersion <= known) {
-      return this;
-    }
-    List<Rise> all = new ArrayList<>(rises);
-    later.rises.stream().filter(rise -> rise.fromVersion > known).forEach(all::add);
+    long seam = later.rises.getFirst().fromVersion;
+    List<Rise> all =
+        Stream.concat(
+                rises.stream()
+                    .filter(rise ->
+                        rise.fromVersion < seam
+                            || (rise.fromVersion == seam && !later.rises.contains(rise))),
+                later.rises.stream())
+            .toList();
     return new FenceHistory(
         List.copyOf(all.subList(Math.max(0, all.size() - MOST_FOLLOWED), all.size())));
   }

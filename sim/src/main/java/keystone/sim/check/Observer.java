@@ -17,6 +17,7 @@ public final class Observer {
   private final DirectoryState truth = new DirectoryState();
   private final CommitOrder order = new CommitOrder();
   private final PreparedBeforeCommit preparedFirst = new PreparedBeforeCommit();
+  private final SoundFences fences = new SoundFences();
   private final SoundPlacements placements = new SoundPlacements();
   private final RunningNodes nodes = new RunningNodes();
   private final CompleteCopies completeCopies = new CompleteCopies(nodes);
@@ -63,6 +64,7 @@ public final class Observer {
       logs.check(truth.image(), objects);
     }
     order.onSend(message);
+    fences.onSend(message);
     preparedFirst.onSend(message);
     history.onSend(message);
   }
@@ -80,6 +82,8 @@ public final class Observer {
       SoundLevels.check(truth, levels.get());
       completeCopies.onEntry(before, truth);
       order.onCatalog(before.catalog(), truth.image().catalog());
+      fences.onEntry(
+          before.catalog(), truth.image().catalog(), truth.sessions().decisions()::commitVersion);
       placements.onEntry(truth.image());
       order.onEntry(truth.sessions().decisions()::commitVersion);
       preparedFirst.onEntry(truth.sessions().decisions()::commitVersion);

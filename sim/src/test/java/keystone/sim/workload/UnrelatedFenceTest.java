@@ -9,6 +9,8 @@ import keystone.runtime.Fiber;
 import keystone.wire.storage.Outcome;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of the schema replays only the writes that it concerns (C5). */
 final class UnrelatedFenceTest {
@@ -41,6 +43,30 @@ final class UnrelatedFenceTest {
   @Test
   void soDoesAFenceOnItsTypeThatHasComeAndGone() {
     assertThat(isAbortedBy(() -> fence(new int[0], new int[] {0}))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 140})
+  void soDoesTheFirstFenceAfterSeveralRisesInOneEntry(int rises) {
+    cluster.run(0, "CREATE INDEX flags FOR (n:A) ON (n.flag)");
+    cluster.run(0, "CALL db.awaitIndexes(30)");
+    cluster.administer(administration -> {
+      Closures.raiseTogether(administration, rises);
+      return true;
+    });
+    assertThat(isAbortedBy(() -> cluster.setCommonValue("flags", false))).isTrue();
+  }
+
+  @Test
+  void anIndexThatFollowsARetentionFindsAWriteThatWasOpenAcrossItsBuild() {
+    cluster.run(0, "CALL keystone.setRetention('U', 'at', duration('P1D'))");
+    assertThat(
+            isAbortedBy(() -> {
+              cluster.run(0, "CREATE INDEX FOR (n:A) ON (n.n)");
+              cluster.run(0, "CALL db.awaitIndexes(30)");
+            }))
+        .isTrue();
+    assertThat(cluster.run(0, "MATCH (n:A {n: 2}) RETURN count(n)")).isEqualTo("[1]");
   }
 
   @Test
