@@ -21,4 +21,5 @@ after a denial would then be refused for what it never returned.
 **Cost.** Four more small bit sets for each transaction. Not measured.
 
 **Tests.** `ChangedRightsTest.batchesEndWithARightThatEarlierOnesUsed` holds the statement between its third and fourth batches.
-`aReplayKeepsWhatAnsweredStatementsNeeded` has the replay. Both failed before the fix.
+`aReplayKeepsWhatAnsweredStatementsNeeded` has the replay. Both fail on 0.3.0. The second passed there at first: a plain `SET` is
+replayed only at the commit, after the check, and it takes a lock to force the replay earlier.

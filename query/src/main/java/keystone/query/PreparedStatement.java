@@ -2,6 +2,7 @@ package keystone.query;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import keystone.query.graph.Graph;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
@@ -38,6 +39,14 @@ public interface PreparedStatement {
   }
 
   List<String> columns();
+
+  /**
+   * The names of the procedures that it calls, if they all change users or the like, and it writes
+   * nothing else. Otherwise none.
+   */
+  default Set<String> onlySystemChanges() {
+    return Set.of();
+  }
 
   /** The start of its text, without literals, for logs. */
   default String redactedText() {

@@ -2,6 +2,7 @@ package keystone.query;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.Mode;
@@ -76,6 +77,11 @@ final class QueryStatement implements PreparedStatement {
   @Override
   public Kind reportedKind() {
     return purpose.reportedKind();
+  }
+
+  @Override
+  public Set<String> onlySystemChanges() {
+    return kind() == Kind.ADMINISTRATIVE ? purpose.onlySystemChanges() : Set.of();
   }
 
   @Override

@@ -1,7 +1,10 @@
 package keystone.proxy.access;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import keystone.model.access.AccessPolicy;
+import keystone.model.catalog.Catalog;
 import keystone.wire.directory.Accounts;
 import keystone.wire.directory.SessionCommand;
 
@@ -9,8 +12,26 @@ import keystone.wire.directory.SessionCommand;
  * A change of a user or a team, which waits for its transaction's commit.
  *
  * @param action for the audit
+ * @param precondition what must still be true of the committed catalog
  */
-public record AccountEdit(SessionCommand.AccountChange change, String action) {
+public record AccountEdit(
+    SessionCommand.AccountChange change, String action, Predicate<Catalog> precondition) {
+  AccountEdit(SessionCommand.AccountChange change, String action) {
+    this(change, action, _ -> true);
+  }
+
+  /**
+   * The same edit, if the user has the {@link Rank} of the roles that it concerns. It does not
+   * commit once a rival has raised theirs above the user's.
+   */
+  AccountEdit concerning(List<String> roles, AccessPolicy policy, Clearance rights) {
+    Rank.of(roles, policy).requireOf(rights);
+    return new AccountEdit(
+        change,
+        action,
+        committed -> Rank.of(roles, committed.access()).isHeldWith(rights.principal().rights));
+  }
+
   /** Where a transaction keeps its edits. */
   public interface Holder {
     /** The users and teams, with the edits so far. */

@@ -4,6 +4,7 @@ import static keystone.proxy.access.Rights.forbidden;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * against what it has already done.
  */
 public final class Clearance {
+  private static final Set<String> SETTING_PASSWORDS =
+      Set.of("keystone.changePassword", "keystone.setUser");
+
   /** What a statement in batches shares with each of them. */
   private static final class Standing {
     Principal principal = Principal.UNLIMITED;
@@ -92,11 +96,20 @@ public final class Clearance {
     return principal().rights.roles();
   }
 
-  /** Throws if the user may run no statement of this kind. Anyone may change its own password. */
-  public void admit(PreparedStatement.Kind kind) {
-    if (kind == PreparedStatement.Kind.ADMINISTRATIVE) {
-      return;
+  /**
+   * Throws if the user may run no such statement. One that only changes users or the like needs no
+   * access to the database, and anyone may change its own password.
+   */
+  public void admit(PreparedStatement statement) {
+    Set<String> calls = statement.onlySystemChanges();
+    if (calls.isEmpty()
+        || (principal().rights.mustChangePassword() && !SETTING_PASSWORDS.containsAll(calls))) {
+      admit(statement.kind());
     }
+  }
+
+  /** Throws if the user may run no statement of this kind on the database. */
+  public void admit(PreparedStatement.Kind kind) {
     if (principal().rights.mustChangePassword()) {
       throw new KeystoneException(
           ErrorCode.PASSWORD_EXPIRED,
@@ -119,7 +132,12 @@ public final class Clearance {
   }
 
   void require(String what, Predicate<Rights> need) {
-    if (!uses(what, new Need(what, need))) {
+    require(what, what, need);
+  }
+
+  /** Needs with the same key are the same. */
+  void require(Object key, String what, Predicate<Rights> need) {
+    if (!uses(key, new Need(what, need))) {
       throw forbidden(what);
     }
   }
@@ -142,6 +160,7 @@ public final class Clearance {
     Rights held = principal().rights;
     boolean others = held.allows(action);
     require(
+        List.of(action, principal()),
         action.words().toLowerCase(Locale.ROOT) + "s of those users any longer",
         rights ->
             Stream.concat(held.names(Target.USER), rights.names(Target.USER))

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.access.AccessPolicy;
 import keystone.model.access.Action;
 import keystone.model.access.IdentityProvider;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An administrator's changes of identity providers and audit rules. */
 public record PolicyChanges(AccountEdit.Holder edits) implements Policies {
+  private static final int MAX_MAPPINGS = 10_000;
   private static final List<String> AUDIT_SETTINGS =
       List.of("label", "type", "property", "reads", "writes");
 
@@ -133,6 +136,11 @@ public record PolicyChanges(AccountEdit.Holder edits) implements Policies {
     List<Mapping> all = new ArrayList<>();
     given.forEach((value, names) -> {
       for (Object name : names instanceof List<?> list ? list : Collections.singletonList(names)) {
+        if (all.size() == MAX_MAPPINGS) {
+          throw new KeystoneException(
+              ErrorCode.LIMIT_EXCEEDED,
+              key + " may give at most " + MAX_MAPPINGS + " names in all");
+        }
         all.add(
             new Mapping(
                 Settings.text(value, "A claim's value", 1),

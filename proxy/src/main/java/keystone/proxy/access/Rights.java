@@ -3,6 +3,7 @@ package keystone.proxy.access;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,24 +27,25 @@ import org.jspecify.annotations.Nullable;
  */
 record Rights(
     List<String> roles,
-    List<Privilege> granted,
-    List<Privilege> denied,
-    List<Privilege> limited,
-    @Nullable List<String> labels,
-    @Nullable List<String> types,
+    Privileges granted,
+    Privileges denied,
+    Privileges limited,
+    @Nullable Set<String> labels,
+    @Nullable Set<String> types,
     boolean mustChangePassword) {
   static final Rights ALL =
       new Rights(
           List.of(),
-          Stream.of(
-                  Action.ALL_GRAPH_PRIVILEGES,
-                  Action.ALL_DATABASE_PRIVILEGES,
-                  Action.TRANSACTION_MANAGEMENT,
-                  Action.ALL_DBMS_PRIVILEGES)
-              .map(Privilege::of)
-              .toList(),
-          List.of(),
-          List.of(),
+          new Privileges(
+              Stream.of(
+                      Action.ALL_GRAPH_PRIVILEGES,
+                      Action.ALL_DATABASE_PRIVILEGES,
+                      Action.TRANSACTION_MANAGEMENT,
+                      Action.ALL_DBMS_PRIVILEGES)
+                  .map(Privilege::of)
+                  .toList()),
+          Privileges.NONE,
+          Privileges.NONE,
           null,
           null,
           false);
@@ -58,7 +60,8 @@ record Rights(
 
   static Rights of(User user, AccessPolicy policy) {
     return user.mustChangePassword()
-        ? new Rights(user.roles(), List.of(), List.of(), List.of(), null, null, true)
+        ? new Rights(
+            user.roles(), Privileges.NONE, Privileges.NONE, Privileges.NONE, null, null, true)
         : of(user.roles(), user.labels(), user.types(), policy);
   }
 
@@ -80,7 +83,15 @@ record Rights(
       // Someone must be able to take a denial back.
       denied.removeIf(denial -> denial.action().scope() != Action.Scope.GRAPH);
     }
-    Rights rights = new Rights(roles, granted, denied, limited, labels, types, false);
+    Rights rights =
+        new Rights(
+            roles,
+            new Privileges(granted),
+            new Privileges(denied),
+            new Privileges(limited),
+            labels == null ? null : new LinkedHashSet<>(labels),
+            types == null ? null : new LinkedHashSet<>(types),
+            false);
     return rights.allows(Action.ACCESS) ? rights : rights.denying(Action.ALL_GRAPH_PRIVILEGES);
   }
 
@@ -88,7 +99,7 @@ record Rights(
     return new Rights(
         roles,
         granted,
-        AccessPolicy.with(denied, Privilege.of(action), true),
+        denied.with(Privilege.of(action)),
         limited,
         labels,
         types,
@@ -110,11 +121,10 @@ record Rights(
 
   /** The property is null unless the action is on one. */
   boolean allows(Action action, Element element, @Nullable String property) {
-    return !matches(denied, true, action, element, property)
+    return !denied.cover(action, element, property)
         && (action.needsNoGrant()
-            || matches(granted, false, action, element, property)
-            || (isWithinLimits(action, element)
-                && matches(limited, false, action, element, property)));
+            || grants(granted, action, element, property)
+            || (isWithinLimits(action, element) && grants(limited, action, element, property)));
   }
 
   /** Whether it allows all of these on every property of the element. */
@@ -124,7 +134,8 @@ record Rights(
 
   /** Whether it allows these on the element wherever other rights did. */
   boolean keeps(Rights former, List<Action> actions, Element element) {
-    List<String> properties = Stream.concat(properties(), former.properties()).distinct().toList();
+    List<String> properties =
+        Stream.concat(propertiesOf(element), former.propertiesOf(element)).distinct().toList();
     return actions.stream()
         .allMatch(action ->
             properties.stream()
@@ -144,7 +155,7 @@ record Rights(
   Stream<String> names(Target target) {
     return Stream.of(
             Stream.of(OTHER),
-            Stream.ofNullable(limitsOf(target)).flatMap(List::stream),
+            Stream.ofNullable(limitsOf(target)).flatMap(Set::stream),
             privileges()
                 .filter(each -> each.target() == target)
                 .flatMap(each -> Stream.ofNullable(each.name())))
@@ -157,6 +168,12 @@ record Rights(
     return Stream.concat(
             Stream.of(OTHER), privileges().flatMap(each -> Stream.ofNullable(each.property())))
         .distinct();
+  }
+
+  /** Those that it names for an element, and {@link #OTHER}. */
+  Stream<String> propertiesOf(Element element) {
+    return Stream.of(Stream.of(OTHER), granted.propertiesOf(element), denied.propertiesOf(element))
+        .flatMap(names -> names);
   }
 
   /** The labels that, as second ones, can change whether one of these is allowed on a vertex. */
@@ -172,12 +189,12 @@ record Rights(
     return Stream.concat(granted.stream(), denied.stream());
   }
 
-  private @Nullable List<String> limitsOf(Target target) {
+  private @Nullable Set<String> limitsOf(Target target) {
     return target == Target.NODE ? labels : types;
   }
 
   private boolean isWithinLimits(Action action, Element element) {
-    List<String> limits = limitsOf(element.target());
+    Set<String> limits = limitsOf(element.target());
     boolean writesLabels =
         action == Action.CREATE || action == Action.SET_LABEL || action == Action.REMOVE_LABEL;
     return limits == null
@@ -185,22 +202,11 @@ record Rights(
             && (!writesLabels || limits.containsAll(element.names())));
   }
 
-  private static boolean matches(
-      List<Privilege> privileges,
-      boolean areDenials,
-      Action action,
-      Element element,
-      @Nullable String property) {
-    for (Privilege each : privileges) {
-      // MATCH {name} grants traversing, but its denial takes away only the property.
-      if (each.action().includes(action)
-          && each.concerns(element.target())
-          && (each.name() == null || element.names().contains(each.name()))
-          && (each.property() == null
-              || (property == null ? !areDenials : property.equals(each.property())))) {
-        return true;
-      }
-    }
-    return false;
+  private static boolean grants(
+      Privileges grants, Action action, Element element, @Nullable String property) {
+    // MATCH {name} grants traversing, but its denial takes away only the property.
+    return property == null
+        ? grants.coverSome(action, element)
+        : grants.cover(action, element, property);
   }
 }

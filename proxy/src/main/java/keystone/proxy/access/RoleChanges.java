@@ -6,7 +6,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import keystone.model.access.AccessPolicy;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
@@ -66,7 +69,8 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
       }
       hold(
           new SessionCommand.ReplaceRole(name, null, role),
-          "created the role " + name + (copyOf == null ? "" : " as a copy of " + copyOf));
+          "created the role " + name + (copyOf == null ? "" : " as a copy of " + copyOf),
+          Objects.requireNonNullElse(copyOf, name));
     }
   }
 
@@ -78,7 +82,8 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
       Role old = removable(name);
       hold(
           new SessionCommand.ReplaceRole(name, old, old.named(checked(newName))),
-          "renamed the role " + name + " to " + newName);
+          "renamed the role " + name + " to " + newName,
+          name);
     }
   }
 
@@ -86,7 +91,10 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
   public void drop(String name, boolean ifExists) {
     require(Action.DROP_ROLE);
     if (Settings.exists(policy().role(name), "role", name, ifExists)) {
-      hold(new SessionCommand.ReplaceRole(name, removable(name), null), "dropped the role " + name);
+      hold(
+          new SessionCommand.ReplaceRole(name, removable(name), null),
+          "dropped the role " + name,
+          name);
     }
   }
 
@@ -96,17 +104,21 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
         present ? Action.ASSIGN_PRIVILEGE : Action.REMOVE_PRIVILEGE, "change privileges");
     hold(
         new SessionCommand.SetPrivilege(changeable(role).name(), privilege, denial, present),
-        "ran " + privilege.command(denial, present, Privilege.quoted(role)));
+        "ran " + privilege.command(denial, present, Privilege.quoted(role)),
+        role);
   }
 
-  private void hold(SessionCommand.AccountChange change, String action) {
-    edits.hold(List.of(action), () -> new AccountEdit(change, action));
+  private void hold(SessionCommand.AccountChange change, String action, String concernedRole) {
+    edits.hold(
+        List.of(action),
+        () -> new AccountEdit(change, action).concerning(List.of(concernedRole), policy(), rights));
   }
 
   private List<Role> among(@Nullable List<String> names) {
-    return policy().roles().stream()
-        .filter(role -> names == null || names.contains(role.name()))
-        .toList();
+    return names == null
+        ? policy().roles()
+        : new TreeSet<>(names)
+            .stream().flatMap(name -> Stream.ofNullable(policy().role(name))).toList();
   }
 
   private Role existing(String name) {

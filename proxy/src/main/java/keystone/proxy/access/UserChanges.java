@@ -3,6 +3,7 @@ package keystone.proxy.access;
 import static keystone.proxy.access.Settings.invalid;
 import static keystone.proxy.access.Settings.text;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import keystone.model.KeystoneException;
 import keystone.model.access.Action;
 import keystone.model.access.Role;
 import keystone.model.catalog.User;
@@ -148,15 +150,31 @@ public final class UserChanges implements Users {
       throw invalid("The old password is wrong");
     }
     if (password.equals(old)) {
-      throw invalid("The new password must differ from the old one");
+      throw samePassword();
     }
     setOwnPassword(password);
   }
 
+  /** It needs no privilege, since a user whose password has expired has none. */
   private void setOwnPassword(@Nullable Object password) {
-    replace(
-        existing(actor.user()),
-        Map.of("password", text(password, "A password", MIN_PASSWORD_CHARS), MUST_CHANGE, false));
+    String given = text(password, "A password", MIN_PASSWORD_CHARS);
+    edits.hold(
+        List.of("changePassword", given),
+        () -> {
+          User old = existing(actor.user());
+          if (old.mustChangePassword()
+              && hashers.call(() -> Passwords.matches(given, old.passwordHash()), lifeline)) {
+            throw samePassword();
+          }
+          User user = with(Map.of("password", given, MUST_CHANGE, false), old);
+          return new AccountEdit(
+              new SessionCommand.ReplaceUser(old.name(), old, user),
+              "set the user " + user + ", with a new password");
+        });
+  }
+
+  private static KeystoneException samePassword() {
+    return invalid("The new password must differ from the old one");
   }
 
   private void replace(User base, Map<?, ?> settings) {
@@ -188,11 +206,11 @@ public final class UserChanges implements Users {
   }
 
   private AccountEdit edit(String name, @Nullable User old, @Nullable User user, String action) {
-    if ((old != null && old.roles().contains(Role.ADMIN))
-        || (user != null && user.roles().contains(Role.ADMIN))) {
-      rights.require(Action.ALL_DBMS_PRIVILEGES, "change an administrator");
-    }
-    return new AccountEdit(new SessionCommand.ReplaceUser(name, old, user), action);
+    List<String> roles = new ArrayList<>(List.of(Role.PUBLIC));
+    roles.addAll(old == null ? List.of() : old.roles());
+    roles.addAll(user == null ? List.of() : user.roles());
+    return new AccountEdit(new SessionCommand.ReplaceUser(name, old, user), action)
+        .concerning(roles, edits.accounts().access(), rights);
   }
 
   private User with(Map<?, ?> settings, User base) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class VisibleGraph implements Visibility {
   private final Rights rights;
   private final Catalog catalog;
-  private final List<String> namedProperties;
+
   private final BitSet internalProperties = new BitSet();
   private final List<LabelMarks.Mark> decidingMarks;
   private final int[] markTokens;
@@ -39,7 +39,7 @@ final class VisibleGraph implements Visibility {
   VisibleGraph(Rights rights, Catalog catalog) {
     this.rights = rights;
     this.catalog = catalog;
-    namedProperties = rights.properties().toList();
+
     List<String> names = catalog.properties().names();
     IntStream.range(0, names.size())
         .filter(at -> LabelMarks.isHidden(names.get(at)))
@@ -210,7 +210,7 @@ final class VisibleGraph implements Visibility {
     }
     boolean others = rights.allows(Action.READ, element, Rights.OTHER);
     BitSet exceptions = others ? new BitSet() : (BitSet) internalProperties.clone();
-    for (String name : namedProperties) {
+    for (String name : rights.propertiesOf(element).toList()) {
       int property = catalog.properties().token(name);
       if (property != Catalog.UNKNOWN && rights.allows(Action.READ, element, name) != others) {
         exceptions.set(property);

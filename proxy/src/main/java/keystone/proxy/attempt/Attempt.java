@@ -134,7 +134,7 @@ public final class Attempt implements Graph {
       RowSink sink) {
     statementMillis = startMillis;
     caller.reviewRights();
-    rights.admit(statement.kind());
+    rights.admit(statement);
     chargePlan(statement);
     Summary summary = statement.run(this, parameters, sink);
     chargeWrites();

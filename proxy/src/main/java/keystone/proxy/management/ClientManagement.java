@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -205,7 +206,8 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         call,
         _ -> {
           AccountEdit edit = plan.get();
-          return new CatalogEdit(edit.change(), edit.action());
+          return new CatalogEdit(
+              List.of(edit.change()), edit.action(), edit.precondition(), Map.of());
         });
   }
 
@@ -233,8 +235,10 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
       return;
     }
     attempt.checkpoint();
-    attempt.charge(Footprint.of(call.toString()));
-    attempt.draft().add(caller.calls().hold(call, () -> plan.apply(attempt.draft())));
+    attempt.charge(Footprint.of(call));
+    CatalogEdit edit = caller.calls().hold(call, () -> plan.apply(attempt.draft()));
+    attempt.charge(Footprint.of(edit.action()));
+    attempt.draft().add(edit);
   }
 
   private boolean commitAtOnce(Function<CatalogDraft, CatalogEdit> plan) {
@@ -260,7 +264,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   boolean once(List<?> call, Supplier<Boolean> action) {
     attempt.checkpoint();
-    attempt.charge(Footprint.of(call.toString()));
+    attempt.charge(Footprint.of(call));
     return caller.calls().makeOnce(call, action);
   }
 

@@ -1,5 +1,7 @@
 package keystone.query.plan;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Query;
@@ -9,19 +11,24 @@ import keystone.query.PreparedStatement.Kind;
  * What a query may do if it runs, as far as its text tells.
  *
  * @param reportedKind the kind that clients are told, which is Neo4j's for the same statement
+ * @param onlySystemChanges the procedures that it calls, if they all change users or the like
  */
-public record Purpose(Kind kind, Kind reportedKind) {
+public record Purpose(Kind kind, Kind reportedKind, Set<String> onlySystemChanges) {
   public static Purpose of(CheckedStatement statement, Query query) {
     if (statement.writes()) {
       Kind kind = query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
-      return new Purpose(kind, kind);
+      return new Purpose(kind, kind, Set.of());
     }
     Mentions mentions = Mentions.of(query);
     return new Purpose(
         mentions.writes ? Kind.ADMINISTRATIVE : Kind.READ,
         mentions.procedures.stream().anyMatch(Purpose::isSystemCall)
             ? Kind.ADMINISTRATIVE
-            : Kind.READ);
+            : Kind.READ,
+        mentions.procedures.stream()
+                .allMatch(each -> each.access() == Procedure.Access.WRITE_SYSTEM)
+            ? mentions.procedures.stream().map(Procedure::name).collect(Collectors.toSet())
+            : Set.of());
   }
 
   /** Neo4j types a call by what it concerns, the system or a database, not by what it changes. */

@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
@@ -22,6 +24,9 @@ final class RoleProcedures {
   private static final String PRIVILEGE_COLUMNS =
       " (access: STRING, action: STRING, resource: STRING, graph: STRING, segment: STRING,"
           + " role: STRING, immutable: BOOLEAN";
+
+  /** As many as a transaction may make changes. */
+  private static final int MOST_NAMED = 20_000;
 
   private enum Verb {
     GRANT,
@@ -164,21 +169,40 @@ final class RoleProcedures {
   }
 
   private static void assign(Call call) {
+    requireFew(call, 0, 1);
+    List<String> roles = call.names(0);
     for (String user : call.names(1)) {
-      call.names(0).forEach(role -> call.management().users().assign(user, role, call.flag(2)));
+      roles.forEach(role -> call.management().users().assign(user, role, call.flag(2)));
     }
   }
 
   private static void setPrivileges(Call call) {
     Verb verb = Call.oneOf(Verb.values(), call.name(0));
     Action action = Call.oneOf(Action.values(), call.name(2));
+    requireFew(call, 1, 3, 4, 5);
+    List<String> roles = call.names(1);
     for (String target : call.names(3)) {
       for (String name : orAll(call.names(4))) {
         for (String property : orAll(call.names(5))) {
+          call.execution().checkpoint();
           Privilege privilege =
               new Privilege(action, Call.oneOf(Target.values(), target), name, property);
-          call.names(1).forEach(role -> apply(verb, privilege, role, roles(call)));
+          roles.forEach(role -> apply(verb, privilege, role, roles(call)));
         }
+      }
+    }
+  }
+
+  /** Throws if the lists among these arguments have too many combinations. */
+  private static void requireFew(Call call, int... arguments) {
+    long combinations = 1;
+    for (int index : arguments) {
+      combinations *= call.argument(index) instanceof List<?> list ? Math.max(1, list.size()) : 1;
+      if (combinations > MOST_NAMED) {
+        throw new KeystoneException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "A command may name at most %d combinations of users, roles and privileges"
+                .formatted(MOST_NAMED));
       }
     }
   }
@@ -200,15 +224,19 @@ final class RoleProcedures {
   }
 
   private static Stream<Held> ofRoles(Call call) {
+    requireFew(call, 0);
     return roles(call).named(call.namesOrNull(0)).stream().flatMap(Held::by);
   }
 
   private static Stream<List<?>> ofUsers(Call call, BiFunction<Held, String, List<?>> row) {
+    requireFew(call, 0);
     List<String> users = call.namesOrNull(0);
     return (users == null ? Stream.of(call.execution().graph().userName()) : users.stream())
-        .flatMap(user ->
-            roles(call).ofUser(users == null ? null : user).stream()
-                .flatMap(Held::by)
-                .map(held -> row.apply(held, user)));
+        .flatMap(user -> {
+          call.execution().checkpoint();
+          return roles(call).ofUser(users == null ? null : user).stream()
+              .flatMap(Held::by)
+              .map(held -> row.apply(held, user));
+        });
   }
 }

@@ -4,7 +4,9 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
 import keystone.model.value.CypherDuration;
@@ -42,9 +44,14 @@ final class TransactionProcedures {
   private TransactionProcedures() {}
 
   private static Stream<List<?>> show(Call call) {
-    List<?> wanted = call.arguments().isEmpty() ? null : ids(call.argument(0));
-    return call.management().transactions().stream()
-        .filter(open -> wanted == null || wanted.contains(open.id()))
+    List<OpenTransaction> all = call.management().transactions();
+    Set<String> unwanted = new HashSet<>();
+    if (!call.arguments().isEmpty()) {
+      all.forEach(open -> unwanted.add(open.id()));
+      ids(call.argument(0)).forEach(unwanted::remove);
+    }
+    return all.stream()
+        .filter(open -> !unwanted.contains(open.id()))
         .map(TransactionProcedures::row);
   }
 

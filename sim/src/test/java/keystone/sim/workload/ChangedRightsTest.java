@@ -162,7 +162,7 @@ final class ChangedRightsTest {
     OpenTransaction open = begin();
     open.run("ALTER USER root SET PASSWORD 'chosen by ana'");
     run("MATCH (n:Note) SET n.v = 1");
-    open.run("MATCH (n:Note) SET n.v = coalesce(n.v, 0) + 1");
+    open.run("MATCH (n:Note) SET n.lock = null");
 
     change("assignRoles(['admin'], ['ana'], false)");
 

@@ -1,0 +1,41 @@
+package keystone.sim.workload;
+
+import java.util.stream.Stream;
+
+/** A {@link CalmCluster} with the administrator root, for tests that act as several users. */
+final class SecuredCluster {
+  static final String PASSWORD = "'first-password'";
+
+  final CalmCluster cluster = new CalmCluster(2);
+
+  SecuredCluster() {
+    cluster.run(0, "CALL keystone.setUser('root', {password: " + PASSWORD + ", role: 'admin'})");
+  }
+
+  /** Runs statements as root, and returns the rows of the last. */
+  String root(String... statements) {
+    String rows = "";
+    for (String statement : statements) {
+      rows = cluster.run(0, cluster.identityOf("root"), statement);
+    }
+    return rows;
+  }
+
+  /** Makes a user with a role of its own name. Each privilege is a command without its TO. */
+  void user(String name, String... privileges) {
+    root("CREATE ROLE " + name);
+    Stream.of(privileges).forEach(privilege -> root(privilege + " TO " + name));
+    root(
+        "CREATE USER " + name + " SET PASSWORD " + PASSWORD + " CHANGE NOT REQUIRED",
+        "GRANT ROLE " + name + " TO " + name);
+  }
+
+  /** The statement's rows, or else its failure's code and message. */
+  String as(String user, String statement) {
+    return cluster.outcome(0, cluster.identityOf(user), statement);
+  }
+
+  OpenTransaction begin(String user) {
+    return new OpenTransaction(cluster, 0, cluster.identityOf(user));
+  }
+}
