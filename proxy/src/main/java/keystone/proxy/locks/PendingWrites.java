@@ -1,6 +1,5 @@
 package keystone.proxy.locks;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -36,7 +35,7 @@ public final class PendingWrites {
   private final Lifeline lifeline;
   private @Nullable Commit commit;
   private Loop.@Nullable Timer expiry;
-  private List<Change> changes = List.of();
+
   private long preparedChanges;
   private long lockedAtNanos;
   private long lockedBeforeNanos;
@@ -51,7 +50,7 @@ public final class PendingWrites {
     this.lifeline = lifeline;
   }
 
-  public boolean exist() {
+  boolean exist() {
     return commit != null;
   }
 
@@ -76,7 +75,7 @@ public final class PendingWrites {
     schemaEdition = directory.schemaEdition();
     commit = committer.prepare(snapshot, shares, attempt.readSet(), take(), lifeline);
     preparedChanges += changes.size();
-    this.changes = changes;
+
     whole = true;
   }
 
@@ -88,17 +87,39 @@ public final class PendingWrites {
     }
   }
 
-  public Commit prepared() {
-    return requireNonNull(commit);
+  /**
+   * Hands a commit the prepare of all of the transaction's writes, which then no longer lapses.
+   * Returns null if there are no writes, and aborts what an earlier statement has left.
+   */
+  public @Nullable Claim claim() {
+    lifeline.check();
+    if (!whole) {
+      abort();
+    }
+    stopExpiry();
+    return commit == null ? null : new Claim(commit);
   }
 
-  /** Those of the latest prepare. */
-  public List<Change> changes() {
-    return changes;
-  }
+  /** A prepare that only its commit, or the transaction's termination, can end. */
+  public final class Claim {
+    private final Commit prepared;
 
-  public long publish() {
-    return committer.publish(requireNonNull(take()));
+    private Claim(Commit prepared) {
+      this.prepared = prepared;
+    }
+
+    /** Throws the reason if a termination has aborted it. */
+    public Commit prepared() {
+      lifeline.check();
+      return prepared;
+    }
+
+    /** Returns the commit's version. */
+    public long publish() {
+      Commit standing = prepared();
+      take();
+      return committer.publish(standing);
+    }
   }
 
   /** Anything on the loop may call it. */
@@ -113,15 +134,19 @@ public final class PendingWrites {
     return lockedBeforeNanos + (expiry == null ? 0 : loop.nowNanos() - lockedAtNanos);
   }
 
-  private @Nullable Commit take() {
+  private void stopExpiry() {
     lockedBeforeNanos = lockedNanos();
     if (expiry != null) {
       expiry.cancel();
       expiry = null;
     }
+  }
+
+  private @Nullable Commit take() {
+    stopExpiry();
     Commit taken = commit;
     commit = null;
-    changes = List.of();
+
     return taken;
   }
 }

@@ -2,7 +2,6 @@ package keystone.proxy.schema;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.catalog.Catalog;
@@ -10,6 +9,7 @@ import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.catalog.SettingGuard;
 import keystone.proxy.commit.Commit;
+import keystone.proxy.locks.PendingWrites;
 import keystone.proxy.retry.RetryReason;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.system.Administration;
@@ -48,15 +48,17 @@ public final class CatalogCommit {
   }
 
   /** For a transaction whose writes are prepared. It has no schema commands. */
-  public long publishWith(Commit writes, LongSupplier publishWrites) {
+  public long publishWith(PendingWrites.Claim writes) {
+    List<SessionCommand> changes = guarded(draft.changes());
+
+    Commit prepared = writes.prepared();
     SessionCommand command =
-        new SessionCommand.ChangeCatalog(
-            guarded(draft.changes()), writes.id(), writes.fenceVersion());
+        new SessionCommand.ChangeCatalog(changes, prepared.id(), prepared.fenceVersion());
     CatalogLimits.check(command, administration.latestCatalog());
     // Nothing may wait between the two, so that no tick carries the commit ahead of the command.
     Supplier<CommandResult> result = administration.start(command);
     try {
-      return publishWrites.getAsLong();
+      return writes.publish();
     } catch (RetryReason aborted) {
       lifeline.resume();
       guard.renewAfter(result.get());
@@ -106,7 +108,6 @@ public final class CatalogCommit {
   }
 
   private long publish(List<SessionCommand> changes) {
-    reviewRights.run();
     CommandResult result = decide(new SessionCommand.ChangeCatalog(guarded(changes)));
     if (result.error() != null) {
       guard.renewAfter(result);
@@ -138,6 +139,8 @@ public final class CatalogCommit {
 
   private List<SessionCommand> guarded(List<SessionCommand> changes) {
     List<SessionCommand> revised = changes.stream().map(draft::revised).toList();
+    // Revising may have taken long.
+    reviewRights.run();
     if (!draft.suits(administration.latestCatalog())) {
       throw new StaleSnapshot(
           ErrorCode.CONFLICT, "Someone else has just changed the same part of the schema");

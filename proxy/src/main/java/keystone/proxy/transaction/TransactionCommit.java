@@ -17,6 +17,7 @@ import keystone.proxy.schema.CatalogCommit;
 import keystone.proxy.system.Administration;
 import keystone.query.result.Counter;
 import keystone.query.result.Summary;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction's commit, through all of its tries. Make it when the client's request arrives. */
 final class TransactionCommit {
@@ -42,16 +43,21 @@ final class TransactionCommit {
     // It may wait, and an early prepare lapse meanwhile.
     client.reviewRights();
     PendingWrites pending = attempts.locks().pending();
-    boolean writes = pending.areReady() || attempts.prepareWrites(attempts.current());
+    if (!pending.areReady()) {
+      attempts.prepareWrites(attempts.current());
+    }
+    PendingWrites.Claim writes = pending.claim();
     Attempt attempt = attempts.current();
     client.calls().requireNoneLeftOut();
-    if (writes) {
+    if (writes != null) {
       // The prepare may have taken long.
       attempts.client.reviewRights();
     }
-    if (writes || attempt.changesCatalog()) {
+    if (writes != null || attempt.changesCatalog()) {
       attempts.noteVersion(
-          attempt.changesCatalog() ? publishCatalog(attempt, pending) : pending.publish());
+          writes == null || attempt.changesCatalog()
+              ? publishCatalog(attempt, writes)
+              : writes.publish());
       client.effects().note(LastingEffects.Extent.COMMIT);
       attempts.release();
       attempts.meter.payForWrites();
@@ -68,14 +74,13 @@ final class TransactionCommit {
     return whole;
   }
 
-  private long publishCatalog(Attempt attempt, PendingWrites pending) {
+  private long publishCatalog(Attempt attempt, PendingWrites.@Nullable Claim writes) {
     CatalogDraft draft = attempt.draft();
     try (Administration administration = client.services().administer()) {
       CatalogCommit commit =
           new CatalogCommit(administration, draft, guard, client.lifeline(), client::reviewRights);
-      if (pending.exist()) {
-        return client.publish(
-            draft, () -> commit.publishWith(pending.prepared(), pending::publish));
+      if (writes != null) {
+        return client.publish(draft, () -> commit.publishWith(writes));
       }
       // A build may take hours.
       attempt.releaseSnapshot();

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import keystone.model.catalog.Unique;
-import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import org.junit.jupiter.api.BeforeEach;
@@ -286,11 +285,7 @@ final class CatalogCommitTest {
   }
 
   private OpenTransaction begin(String... statements) {
-    OpenTransaction open = new OpenTransaction(cluster, 1, Identity.ANONYMOUS);
-    for (String statement : statements) {
-      assertThat(open.run(statement)).doesNotContainPattern("^[A-Z]");
-    }
-    return open;
+    return OpenTransaction.after(cluster, statements);
   }
 
   private static String view(UnaryOperator<String> runner) {

@@ -1,5 +1,7 @@
 package keystone.sim.workload;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,6 +22,15 @@ final class OpenTransaction {
   OpenTransaction(CalmCluster cluster, int proxy, Identity identity) {
     this.cluster = cluster;
     var _ = cluster.start(proxy, identity, TransactionOptions.DEFAULT, this::serve);
+  }
+
+  /** One on proxy 1, in which these statements have succeeded. */
+  static OpenTransaction after(CalmCluster cluster, String... statements) {
+    OpenTransaction open = new OpenTransaction(cluster, 1, Identity.ANONYMOUS);
+    for (String statement : statements) {
+      assertThat(open.run(statement)).doesNotContainPattern("^[A-Z]");
+    }
+    return open;
   }
 
   /** Each step gives its rows or "ok", or else its failure's code and message. */
