@@ -184,6 +184,18 @@ public final class Markers {
     return folderOf(clusterId) + "claim-trial-" + node + "-" + number;
   }
 
+  /** Whether a cluster has run on a bucket, or a restore in place has taken its folders there. */
+  public static CompletableFuture<Boolean> isClaimed(BlobStore bucket, long clusterId) {
+    return bucket.list(folderOf(clusterId) + "claim").thenApply(found -> !found.isEmpty());
+  }
+
+  /** Whether a cluster has uploaded to a bucket as its own, which leaves an upload barrier (B8). */
+  public static CompletableFuture<Boolean> hasRunOn(BlobStore bucket, long clusterId) {
+    return bucket
+        .list(folderOf(clusterId) + "claim")
+        .thenApply(found -> found.stream().anyMatch(object -> Barriers.isBarrier(object.name())));
+  }
+
   static String folderOf(long clusterId) {
     return "%016x/".formatted(clusterId);
   }
@@ -221,7 +233,7 @@ public final class Markers {
   }
 
   /** What a read gives, or nothing if the store says that the bytes are not there. */
-  static CompletableFuture<Optional<byte[]>> found(CompletableFuture<byte[]> read) {
+  public static CompletableFuture<Optional<byte[]>> found(CompletableFuture<byte[]> read) {
     return read.handle((bytes, failure) -> {
       if (failure != null && !BlobException.of(failure).isLoss()) {
         throw BlobException.of(failure);

@@ -113,7 +113,8 @@ final class ResidueSurvey {
       @Nullable String afterKey, @Nullable String afterVersion) {
     return call(s3 ->
             s3.listObjectVersions(
-                list -> list.bucket(bucket).keyMarker(afterKey).versionIdMarker(afterVersion)))
+                    list -> list.bucket(bucket).keyMarker(afterKey).versionIdMarker(afterVersion))
+                .thenApply(page -> Pages.whole(page, page.isTruncated(), page.nextKeyMarker())))
         .thenApply(Optional::orElseThrow)
         .thenCompose(page -> {
           Optional<Finding> found =
@@ -163,7 +164,8 @@ final class ResidueSurvey {
       @Nullable String afterKey, @Nullable String afterId, List<MultipartUpload> found) {
     return call(s3 ->
             s3.listMultipartUploads(
-                list -> list.bucket(bucket).keyMarker(afterKey).uploadIdMarker(afterId)))
+                    list -> list.bucket(bucket).keyMarker(afterKey).uploadIdMarker(afterId))
+                .thenApply(page -> Pages.whole(page, page.isTruncated(), page.nextKeyMarker())))
         .thenApply(Optional::orElseThrow)
         .thenCompose(page -> {
           page.uploads().stream().filter(upload -> isData.test(upload.key())).forEach(found::add);

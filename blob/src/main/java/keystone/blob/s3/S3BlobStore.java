@@ -3,10 +3,10 @@ package keystone.blob.s3;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -105,6 +105,13 @@ public final class S3BlobStore implements BlobStore {
   public CompletableFuture<Void> delete(String name) {
     return Retries.of(() ->
             guardedFor(name).delete(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)))
+        .handle((_, failure) -> {
+          // S3 answers 204 for an object that is not there, and some other stores 404.
+          if (failure != null && BlobException.of(failure).kind() != BlobException.Kind.MISSING) {
+            throw BlobException.of(failure);
+          }
+          return true;
+        })
         .thenRun(() -> {});
   }
 
@@ -115,11 +122,13 @@ public final class S3BlobStore implements BlobStore {
             .mapToObj(index -> list(sdk(index), prefix, null, new ArrayList<>()))
             .toList();
     return CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done ->
-            listings.stream()
-                .flatMap(listing -> listing.join().stream())
-                .sorted(Comparator.comparing(BlobInfo::name))
-                .toList());
+        .thenApply(_ -> {
+          // Two endpoints may be addresses of one store.
+          Map<String, BlobInfo> byName = new TreeMap<>();
+          listings.forEach(
+              listing -> listing.join().forEach(object -> byName.put(object.name(), object)));
+          return List.copyOf(byName.values());
+        });
   }
 
   @Override
@@ -158,16 +167,17 @@ public final class S3BlobStore implements BlobStore {
     return sdk.call(
             "",
             s3 ->
-                s3.listObjectsV2(
-                    list -> list.bucket(settings.bucket()).prefix(prefix).continuationToken(token)))
+                s3.listObjectsV2(list ->
+                        list.bucket(settings.bucket()).prefix(prefix).continuationToken(token))
+                    .thenApply(page -> Pages.whole(page, token)))
         .thenCompose(page -> {
           for (S3Object object : page.contents()) {
             found.add(
                 new BlobInfo(object.key(), object.size(), object.lastModified().toEpochMilli()));
           }
-          return page.nextContinuationToken() == null || page.nextContinuationToken().isEmpty()
-              ? CompletableFuture.completedFuture(found)
-              : list(sdk, prefix, page.nextContinuationToken(), found);
+          return page.isTruncated()
+              ? list(sdk, prefix, page.nextContinuationToken(), found)
+              : CompletableFuture.completedFuture(found);
         });
   }
 

@@ -2,8 +2,10 @@ package keystone.blob.s3;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import keystone.wire.netty.Security;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the objects are, and how requests for them are signed.
@@ -45,21 +47,35 @@ public record S3Settings(
     }
   }
 
-  public S3Settings(List<URI> endpoints, String bucket, String region, Credentials credentials) {
-    this(endpoints, bucket, region, credentials, S3Dialect.USUAL);
-  }
-
   /** Settings for Keystone's own blob service. */
   public static S3Settings local(List<URI> endpoints) {
     return new S3Settings(
         endpoints,
         LOCAL_BUCKET,
         LOCAL_REGION,
-        Credentials.fixed(LOCAL_CREDENTIAL, LOCAL_CREDENTIAL));
+        Credentials.fixed(LOCAL_CREDENTIAL, LOCAL_CREDENTIAL),
+        S3Dialect.USUAL);
+  }
+
+  /** Settings that differ only in what is given. */
+  public S3Settings elsewhere(
+      @Nullable List<URI> otherEndpoints,
+      @Nullable String otherBucket,
+      @Nullable String otherRegion,
+      @Nullable String otherKmsKey) {
+    return new S3Settings(
+        Objects.requireNonNullElse(otherEndpoints, endpoints),
+        Objects.requireNonNullElse(otherBucket, bucket),
+        Objects.requireNonNullElse(otherRegion, region),
+        credentials,
+        otherKmsKey == null
+            ? dialect
+            : new S3Dialect(
+                dialect.addressing(), dialect.checksum(), dialect.encryption(), otherKmsKey));
   }
 
   S3Settings onlyAt(URI endpoint) {
-    return new S3Settings(List.of(endpoint), bucket, region, credentials, dialect);
+    return elsewhere(List.of(endpoint), null, null, null);
   }
 
   /** Whether an endpoint takes the cluster's certificates, and shows one in return. */

@@ -53,7 +53,8 @@ class MinioTest extends BlobStoreContract {
             List.of(URI.create("http://" + address)),
             "graph",
             "us-east-1",
-            Credentials.fixed("user", "password"));
+            Credentials.fixed("user", "password"),
+            S3Dialect.USUAL);
     ProcessBuilder server =
         new ProcessBuilder(
             PREFIX.resolve("bin/minio").toString(),
@@ -152,12 +153,14 @@ class MinioTest extends BlobStoreContract {
                 settings.endpoints(),
                 "graph",
                 "us-east-1",
-                Credentials.fixed("user", "not-the-password")),
+                Credentials.fixed("user", "not-the-password"),
+                S3Dialect.USUAL),
             new S3Settings(
                 settings.endpoints(),
                 "other",
                 "us-east-1",
-                Credentials.fixed("user", "password")))) {
+                Credentials.fixed("user", "password"),
+                S3Dialect.USUAL))) {
       try (BlobStore refused = S3BlobStore.open(wrong)) {
         assertThat(failureOf(refused.get("there", 0, 1, Urgency.DURABILITY)))
             .isEqualTo(Kind.REJECTED);
@@ -171,7 +174,11 @@ class MinioTest extends BlobStoreContract {
   void deletedObjectsAreFoundToStayUnderVersioningAndAfterIt() {
     S3Settings versioned =
         new S3Settings(
-            settings.endpoints(), "versioned", settings.region(), settings.credentials());
+            settings.endpoints(),
+            "versioned",
+            settings.region(),
+            settings.credentials(),
+            S3Dialect.USUAL);
     try (SdkClients sdk = new SdkClients(versioned);
         BlobStore keeping = S3BlobStore.open(versioned)) {
       S3AsyncClient s3 = sdk.forEndpoint(0);

@@ -65,7 +65,7 @@ final class MockServer implements AutoCloseable {
   static Answer asS3(Request request) {
     String query = String.valueOf(request.uri.getQuery());
     if (query.contains("list-type")) {
-      return Answer.ok("<ListBucketResult/>");
+      return Answer.ok("<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
     }
     if (request.method.equals("POST")) {
       return Answer.ok("<Result><UploadId>7</UploadId></Result>");
@@ -78,7 +78,8 @@ final class MockServer implements AutoCloseable {
   }
 
   BlobStore store(Credentials credentials) {
-    return S3BlobStore.open(new S3Settings(List.of(uri()), "graph", "eu-north-1", credentials));
+    return S3BlobStore.open(
+        new S3Settings(List.of(uri()), "graph", "eu-north-1", credentials, S3Dialect.USUAL));
   }
 
   @Override

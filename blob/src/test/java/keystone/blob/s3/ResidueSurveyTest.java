@@ -18,7 +18,7 @@ final class ResidueSurveyTest {
           "versioning", Answer.ok("<VersioningConfiguration/>"),
           "object-lock", Answer.error(404, "ObjectLockConfigurationNotFoundError"),
           "replication", Answer.error(404, "ReplicationConfigurationNotFoundError"),
-          "uploads", Answer.ok("<ListMultipartUploadsResult/>"));
+          "uploads", uploads(""));
 
   private final MockServer first = new MockServer();
   private final MockServer second = new MockServer();
@@ -109,6 +109,10 @@ final class ResidueSurveyTest {
             one -> assertThat(one).contains("multipart uploads", "NoSuchBucket"));
   }
 
+  private static String paged(String content) {
+    return content.contains("IsTruncated") ? content : content + "<IsTruncated>false</IsTruncated>";
+  }
+
   private BucketResidue survey() {
     first.handler = request -> answerFrom(PLAIN, request);
     second.handler = request -> answerFrom(answers, request);
@@ -133,7 +137,7 @@ final class ResidueSurveyTest {
   }
 
   private static Answer versions(String content) {
-    return Answer.ok("<ListVersionsResult>" + content + "</ListVersionsResult>");
+    return Answer.ok("<ListVersionsResult>" + paged(content) + "</ListVersionsResult>");
   }
 
   private static String version(String key, boolean isLatest) {
@@ -141,7 +145,8 @@ final class ResidueSurveyTest {
   }
 
   private static Answer uploads(String content) {
-    return Answer.ok("<ListMultipartUploadsResult>" + content + "</ListMultipartUploadsResult>");
+    return Answer.ok(
+        "<ListMultipartUploadsResult>" + paged(content) + "</ListMultipartUploadsResult>");
   }
 
   private static String upload(String key, int year) {

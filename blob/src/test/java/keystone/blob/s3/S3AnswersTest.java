@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -96,6 +97,41 @@ class S3AnswersTest {
                 ? Answer.error(404, "NoSuchUpload")
                 : MockServer.asS3(request);
     assertThat(upload()).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<html/>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+        "<ListBucketResult><KeyCount>1</KeyCount><IsTruncated>false</IsTruncated></ListBucketResult>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated>"
+      })
+  void aListingThatIsMalformedOrCutShortIsAskedForAgain(String body) {
+    s3.handler = request -> s3.requests.size() == 1 ? Answer.ok(body) : MockServer.asS3(request);
+    store.list("a/").join();
+    assertThat(s3.requests).hasSize(2);
+  }
+
+  @Test
+  void twoAddressesOfOneStoreListEachObjectOnce() {
+    s3.handler =
+        _ ->
+            Answer.ok(
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>");
+    elsewhere.handler = s3.handler;
+    try (BlobStore twice = S3BlobStore.open(S3Settings.local(List.of(s3.uri(), elsewhere.uri())))) {
+      assertThat(twice.list("").join()).hasSize(1);
+    }
+  }
+
+  @Test
+  void deletingAMissingObjectSucceedsButNotInAMissingBucket() {
+    s3.handler = _ -> Answer.error(404, "NoSuchKey");
+    assertThat(store.delete("a")).succeedsWithin(Duration.ofMinutes(1));
+    s3.handler = _ -> Answer.error(404, "NoSuchBucket");
+    assertThat(failureOf(store.delete("a"))).hasMessageContaining("NoSuchBucket");
   }
 
   @Test

@@ -78,12 +78,17 @@ class S3BlobStoreTest extends BlobStoreContract {
     for (S3Settings wrong :
         List.of(
             new S3Settings(
-                both, LOCAL_BUCKET, LOCAL_REGION, Credentials.fixed(LOCAL_CREDENTIAL, "guess")),
+                both,
+                LOCAL_BUCKET,
+                LOCAL_REGION,
+                Credentials.fixed(LOCAL_CREDENTIAL, "guess"),
+                S3Dialect.USUAL),
             new S3Settings(
                 both,
                 LOCAL_BUCKET,
                 LOCAL_REGION,
-                Credentials.fixed("stranger", LOCAL_CREDENTIAL)))) {
+                Credentials.fixed("stranger", LOCAL_CREDENTIAL),
+                S3Dialect.USUAL))) {
       try (BlobStore refused = S3BlobStore.open(wrong)) {
         assertThat(
                 List.of(

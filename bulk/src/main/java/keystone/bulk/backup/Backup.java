@@ -88,23 +88,23 @@ public final class Backup {
       throws IOException {
     Backup backup = new Backup(BackupFolder.forWriting(path), blobs, progress);
     try (var _ = new FolderLock(path)) {
-      Series earlier = Series.read(backup.folder);
-      earlier.unreadable().forEach(why -> progress.note("Passing over an earlier backup: " + why));
+      FolderContents earlier = FolderContents.read(backup.folder);
       earlier.requireOpenTo(source);
       BackupFile taken =
           cluster.pinned((graph, mark) -> {
-            earlier.requireBefore(source, graph.version());
-            earlier.requireAncestorsOf(source, cluster::includes);
+            earlier
+                .series()
+                .requireContinuedBy(source, graph.version(), cluster::includes, "folder");
             return new BackupFile(
                 now, source, graph, backup.copy(graph, earlier), mark, cluster.level());
           });
       Path file = backup.folder.add(taken);
-      backup.prune(source, keep);
+      backup.prune(source, keep, file);
       return taken.summary(file, backup.copiedBytes.sum());
     }
   }
 
-  private List<Copy> copy(PinnedGraph graph, Series earlier) {
+  private List<Copy> copy(PinnedGraph graph, FolderContents earlier) {
     List<Map.Entry<String, Long>> objects = List.copyOf(graph.objectSizes().entrySet());
     Copy[] copies = new Copy[objects.size()];
     new Workers(Copies.WORKERS, progress)
@@ -116,7 +116,7 @@ public final class Backup {
     return List.of(copies);
   }
 
-  private Copy copy(String name, long sizeBytes, Series earlier) throws IOException {
+  private Copy copy(String name, long sizeBytes, FolderContents earlier) throws IOException {
     Copies files = new Copies(folder);
     Copy vetted = earlier.vetted().get(name);
     if (vetted != null && vetted.sizeBytes() == sizeBytes) {
@@ -130,19 +130,13 @@ public final class Backup {
   }
 
   /** Also removes what a backup that failed has left. */
-  private void prune(Source source, int keep) throws IOException {
-    for (Path old : Series.read(folder).surplus(source, keep)) {
-      folder.remove(old);
+  private void prune(Source source, int keep, Path made) throws IOException {
+    for (Series.Entry<Path> old :
+        FolderContents.read(folder).series().surplus(source, keep, made)) {
+      folder.remove(old.place());
     }
-    Series left = Series.read(folder);
-    long others = left.entries().stream().filter(entry -> !entry.source().equals(source)).count();
-    if (others > 0) {
-      progress.note(
-          others
-              + " backups are not known to be this cluster's. --keep never removes them, and while they are there, restore needs a file's name.");
-    }
-    if (left.unreadable().isEmpty()) {
-      folder.removeCopiesExcept(left.copies().keySet());
-    }
+    Series<Path> left = FolderContents.read(folder).series();
+    left.report(source, progress);
+    folder.removeCopiesExcept(left.mayNeed());
   }
 }

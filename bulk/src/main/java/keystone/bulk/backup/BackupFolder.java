@@ -10,13 +10,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.Folders;
@@ -108,10 +106,9 @@ record BackupFolder(Path root) {
     new FileDisk(root).delete(backup.getFileName().toString());
   }
 
-  void removeCopiesExcept(Collection<String> objects) throws IOException {
-    Set<Path> needed = objects.stream().map(this::fileOf).collect(Collectors.toSet());
+  void removeCopiesExcept(Predicate<String> isNeeded) throws IOException {
     for (Path file : list(root.resolve(COPIES))) {
-      if (!needed.contains(file)) {
+      if (!isNeeded.test(file.getFileName().toString().replace('+', '/'))) {
         Files.delete(file);
       }
     }

@@ -1,60 +1,50 @@
 package keystone.bulk.backup;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.LongAdder;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
+import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
+import keystone.bulk.backup.BackupFile.Source;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
-import keystone.directory.client.HistoryClient;
 import keystone.model.VertexHash;
-import keystone.proxy.system.Administration;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
-import keystone.store.history.Replay;
-import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
-import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Mark;
 import keystone.wire.history.Checkpoint;
-import keystone.wire.history.HistoryCommand;
-import keystone.wire.history.HistoryReply;
-import keystone.wire.history.HistoryState;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a checkpoint to another bucket, where it is a history of its own (K10). Objects keep their
- * names, so a run copies only what is missing, and any number of processes can share the work. The
- * description goes last. Its methods block.
- *
- * @param source the cluster's bucket. Both stores try failed reads again
- * @param scratch an empty folder, through which each object passes to be checked
+ * names, so a run copies only what is missing or damaged, and any number of processes can share the
+ * work. The plan goes first, and the description last. Its methods block.
  */
-public record BucketBackup(
-    ClusterSession session, BlobStore source, BlobStore target, Path scratch, Progress progress) {
-  private static final String CHECKPOINT = "backup:";
+public final class BucketBackup {
+  private final Source source;
+  private final Cluster cluster;
+  private final BlobStore own;
+  private final BlobStore target;
+  private final Progress progress;
 
   /** One process's part of the objects. */
-  public record Share(int worker, int workers) {}
+  public record Share(int worker, int workers) {
+    boolean has(String object) {
+      return Math.floorMod(VertexHash.ofText(object), workers) == worker;
+    }
+  }
 
   /**
    * How the backup stands.
@@ -64,21 +54,47 @@ public record BucketBackup(
   public record Result(
       String checkpoint, long version, long sizeBytes, long copiedBytes, long missing) {}
 
-  private record Stored(BlobInfo object, byte[] bytes, Description description) {
-    SortedMap<String, Long> objectSizes() {
-      SortedMap<String, Long> sizes = new TreeMap<>();
-      description.manifests().forEach(manifest -> sizes.putAll(manifest.objectSizes()));
-      return sizes;
-    }
+  /** What a backup asks of its cluster. */
+  interface Cluster {
+    Mark mark();
 
-    Result result(long copiedBytes, long missing) {
-      return new Result(
-          description.name(),
-          description.version(),
-          objectSizes().values().stream().mapToLong(size -> size).sum(),
-          copiedBytes,
-          missing);
-    }
+    boolean includes(Mark mark);
+
+    /** Those that have not been dropped. */
+    List<Checkpoint> checkpoints();
+
+    /** Takes one unless the name has one, and returns it once it is ready. */
+    Optional<Checkpoint> take(String name);
+
+    void drop(long version, String name);
+  }
+
+  private record Described(
+      String name, byte[] bytes, long version, SortedMap<String, Long> objects) {}
+
+  BucketBackup(Source source, Cluster cluster, BlobStore own, BlobStore target, Progress progress) {
+    this.source = source;
+    this.cluster = cluster;
+    this.own = own;
+    this.target = target;
+    this.progress = progress;
+  }
+
+  /**
+   * Makes one, once the cluster is known to have its bucket.
+   *
+   * @param own that bucket. Both stores try failed reads again
+   */
+  public static BucketBackup of(
+      ClusterSession session, BlobStore own, BlobStore target, Progress progress) {
+    CommandLease.require(session, own);
+    BucketLayout layout = session.bucketLayout();
+    return new BucketBackup(
+        new Source(layout.clusterId(), layout.ownerEpoch()),
+        new SessionCheckpoints(session),
+        own,
+        target,
+        progress);
   }
 
   /**
@@ -86,163 +102,211 @@ public record BucketBackup(
    *
    * @param name runs with one name make one backup. With none, the run starts a new one
    */
-  public Result run(@Nullable String name, Share share, int keep) throws IOException {
-    CommandLease.require(session, source);
-    requireUnclaimed();
-    String checkpoint = CHECKPOINT + Objects.requireNonNullElse(name, "");
+  public Result run(@Nullable String name, Share share, int keep) {
+    String checkpoint = Description.BACKUP + Objects.requireNonNullElse(name, "");
+    BucketContents contents = open();
     if (name == null) {
-      drop(checkpoint);
+      // An earlier run's lacks the writes since, and nothing tells whether that run is alive.
+      cluster.checkpoints().stream()
+          .filter(each -> each.name().equals(checkpoint))
+          .forEach(each -> cluster.drop(each.version(), checkpoint));
+    } else if (contents.named(source.clusterId(), checkpoint).isPresent()) {
+      return finish(
+          checkpoint,
+          completed(contents, checkpoint).orElseThrow(BucketBackup::overtaken),
+          share,
+          keep);
     }
-    Supplier<Optional<Stored>> complete =
-        () -> name == null ? Optional.empty() : named(target, checkpoint);
-    Optional<Stored> taken = complete.get().or(() -> take(checkpoint));
+    progress.update("Flushing", 0);
+    Optional<Checkpoint> taken = cluster.take(checkpoint);
+    Optional<Described> described = taken.flatMap(this::describe);
     // Another worker may have completed it meanwhile, and dropped its checkpoint.
-    Result result =
-        copy(
-            complete
-                .get()
-                .or(() -> taken)
-                .orElseThrow(() ->
-                    new BulkException(
-                        "the cluster did not keep the checkpoint '%s'. It may have only %d named ones."
-                            .formatted(checkpoint, Checkpoint.MAX_NAMED))),
-            share);
-    if (result.missing == 0) {
-      drop(checkpoint);
-      prune(keep);
+    Optional<Described> complete =
+        name == null ? Optional.empty() : completed(new BucketContents(target), checkpoint);
+    if (complete.isPresent()) {
+      taken.ifPresent(each -> cluster.drop(each.version(), checkpoint));
+      return finish(checkpoint, complete.get(), share, keep);
     }
-    return result;
+    Described backup =
+        described.orElseThrow(() ->
+            new BulkException(
+                "the cluster did not keep the checkpoint '%s'. It may have only %d named ones, and a later run without --name replaces an earlier one's."
+                    .formatted(checkpoint, Checkpoint.MAX_NAMED)));
+    requireUnclaimed(backup, checkpoint);
+    new Notice(cluster.mark(), backup.objects.keySet())
+        .write(target, HistoryLayout.planOf(backup.name));
+    return finish(checkpoint, backup, share, keep);
+  }
+
+  /** Throws unless the cluster may add a backup to the bucket. */
+  private BucketContents open() {
+    if (isClaimed(Set.of())) {
+      throw claimed();
+    }
+    try (EndpointList endpoints = new EndpointList(target)) {
+      boolean established = endpoints.check();
+      BucketContents contents = new BucketContents(target);
+      // Another worker may have begun meanwhile.
+      if (!established && !endpoints.check()) {
+        Set<Long> guests = BucketLayout.clustersOf(contents.names());
+        guests.removeIf(this::hasClaim);
+        endpoints.establish(
+            contents,
+            object ->
+                BucketLayout.isOfGraph(object) && guests.contains(BucketLayout.clusterOf(object)));
+      }
+      contents
+          .series()
+          .requireContinuedBy(source, cluster.mark().version(), cluster::includes, "bucket");
+      return contents;
+    }
+  }
+
+  private Result finish(String checkpoint, Described backup, Share share, int keep) {
+    long copiedBytes = copy(backup, share);
+    BucketContents contents = new BucketContents(target);
+    long missing = contents.countLacking(backup.objects);
+    if (missing == 0) {
+      requireUnclaimed(backup, checkpoint);
+      BucketContents with = complete(backup, contents);
+      requireUnclaimed(backup, checkpoint);
+      cluster.drop(backup.version, checkpoint);
+      new BucketPruning(target, progress).run(cluster, source, with, backup.name, keep);
+    } else if (backup.objects.entrySet().stream()
+        .anyMatch(object ->
+            share.has(object.getKey()) && !contents.has(object.getKey(), object.getValue()))) {
+      throw overtaken();
+    }
+    long sizeBytes = backup.objects.values().stream().mapToLong(size -> size).sum();
+    return new Result(checkpoint, backup.version, sizeBytes, copiedBytes, missing);
+  }
+
+  /** Returns how many bytes it has copied. */
+  private long copy(Described backup, Share share) {
+    BucketContents contents = new BucketContents(target);
+    Optional<Duration> threat = BucketPruning.threatTo(contents, backup.objects.keySet());
+    if (threat.isPresent() && !contents.names().contains(backup.name)) {
+      throw new BulkException(
+          "another run is removing objects that this backup needs. Run it again once that has ended, or in %d minutes if it was killed."
+              .formatted(threat.get().toMinutes() + 1));
+    }
+    List<Map.Entry<String, Long>> objects =
+        backup.objects.entrySet().stream().filter(object -> share.has(object.getKey())).toList();
+    LongAdder copiedBytes = new LongAdder();
+    try (Passage passage = new Passage()) {
+      new Workers(Copies.WORKERS, progress)
+          .forEach(
+              "Copying",
+              objects.size(),
+              (_, at) -> {
+                String name = objects.get(at).getKey();
+                long sizeBytes = objects.get(at).getValue();
+                if (contents.has(name, sizeBytes) && passage.isSound(target, name, sizeBytes)) {
+                  return;
+                }
+                if (contents.names().contains(name)) {
+                  requireSameObject(contents, name, sizeBytes);
+                  progress.note("Replacing the damaged " + name);
+                }
+                passage.copy(own, name, sizeBytes, target, name);
+                copiedBytes.add(sizeBytes);
+              });
+    }
+    return copiedBytes.sum();
   }
 
   /**
-   * A cluster marks the bucket that it runs on, and so does one that is restored there in place.
+   * The names that earlier releases gave have no nonce, so two copies of a cluster may repeat one.
    */
-  private void requireUnclaimed() {
-    if (!Copies.await(target.list("%016x/claim".formatted(session.bucketLayout().clusterId())))
-        .isEmpty()) {
+  private static void requireSameObject(BucketContents contents, String name, long sizeBytes) {
+    if (!contents.has(name, sizeBytes)
+        && contents.series().entries().stream()
+            .anyMatch(other -> other.whole() && other.objects().contains(name))) {
       throw new BulkException(
-          "that bucket is the cluster's own, or one that it has been restored to in place. Use another.");
+          "the bucket holds backups of a diverged copy of this cluster. Use another.");
     }
   }
 
-  private Result copy(Stored backup, Share share) throws IOException {
-    List<Map.Entry<String, Long>> own =
-        lacking(backup).entrySet().stream()
-            .filter(object ->
-                Math.floorMod(VertexHash.ofText(object.getKey()), share.workers) == share.worker)
-            .toList();
-    Copies files = new Copies(BackupFolder.forWriting(scratch));
-    new Workers(Copies.WORKERS, progress)
-        .forEach(
-            "Copying",
-            own.size(),
-            (_, at) -> {
-              String name = own.get(at).getKey();
-              files.upload(
-                  files.download(source, name, own.get(at).getValue(), null), target, name);
-              Files.delete(files.folder().fileOf(name));
-            });
-    int missing = lacking(backup).size();
-    if (missing == 0) {
-      Copies.await(
-          target.put(backup.object.name(), ByteBuffer.wrap(backup.bytes), Priority.DURABILITY));
+  /** Writes the description, and returns what the bucket holds with it. */
+  private BucketContents complete(Described backup, BucketContents before) {
+    if (before.names().contains(backup.name) && before.series().unreadable().isEmpty()) {
+      return before;
     }
-    return backup.result(own.stream().mapToLong(Map.Entry::getValue).sum(), missing);
-  }
 
-  private SortedMap<String, Long> lacking(Stored backup) {
-    SortedMap<String, Long> sizes = backup.objectSizes();
-    Copies.await(target.list(""))
-        .forEach(object -> sizes.remove(object.name(), object.sizeBytes()));
-    return sizes;
-  }
-
-  /** Objects that no backup names may be those of one under way, and then stay. */
-  private void prune(int keep) {
-    long cluster = session.bucketLayout().clusterId();
-    Set<String> unused =
-        Copies.await(target.list("")).stream()
-            .map(BlobInfo::name)
-            .filter(name -> BucketLayout.clusterOf(name) == cluster)
-            .collect(Collectors.toCollection(HashSet::new));
-    boolean underWay =
-        state().listed().stream().anyMatch(each -> each.name().startsWith(CHECKPOINT));
-    List<Stored> backups = descriptionsIn(target).toList();
-    for (int age = 0; age < backups.size(); age++) {
-      Stored backup = backups.get(age);
-      unused.remove(backup.object.name());
-      if (age < keep) {
-        backup.objectSizes().keySet().forEach(unused::remove);
-      } else {
-        Copies.await(target.delete(backup.object.name()));
-      }
+    Copies.await(target.put(backup.name, ByteBuffer.wrap(backup.bytes), Priority.DURABILITY));
+    BucketContents after = new BucketContents(target);
+    // A later run may have taken this one for dead, and removed its plan.
+    if (after.countLacking(backup.objects) > 0
+        || (!after.hasPlanOf(backup.name)
+            && BucketPruning.threatTo(after, backup.objects.keySet()).isPresent())) {
+      Copies.await(target.delete(backup.name));
+      throw overtaken();
     }
-    List<String> doomed = underWay ? List.of() : List.copyOf(unused);
-    new Workers(Copies.WORKERS, progress)
-        .forEach("Removing", doomed.size(), (_, at) -> Copies.await(target.delete(doomed.get(at))));
+    return after;
   }
 
-  private Optional<Stored> take(String name) {
-    progress.update("Flushing", 0);
-    long keepSeconds =
-        ask(HistoryClient::look, state -> state.maxKeepSeconds() > 0).maxKeepSeconds();
-    ask(history -> history.apply(new HistoryCommand.Take(name, keepSeconds)), _ -> true);
-    return ask(
-            HistoryClient::look, state -> state.named(name).map(Checkpoint::isReady).orElse(true))
-        .named(name)
-        .flatMap(_ -> named(source, name));
+  /** The backup of that name, if the bucket has it already. */
+  private Optional<Described> completed(BucketContents contents, String checkpoint) {
+    return contents
+        .named(source.clusterId(), checkpoint)
+        .flatMap(backup -> {
+          Mark mark = backup.mark();
+          if (!(mark == null ? backup.source().equals(source) : cluster.includes(mark))) {
+            throw new BulkException(
+                "the bucket has a '%s' of another copy of this cluster. Use a new name."
+                    .formatted(checkpoint));
+          }
+          return Copies.find(target, backup.place())
+              .flatMap(object -> read(target, object, checkpoint));
+        });
   }
 
-  private void drop(String name) {
-    state()
-        .named(name)
-        .ifPresent(checkpoint ->
-            ask(
-                history -> history.apply(new HistoryCommand.Drop(checkpoint.version(), name)),
-                _ -> true));
-  }
-
-  private HistoryState state() {
-    return ask(HistoryClient::look, _ -> true);
-  }
-
-  private HistoryState ask(
-      Function<HistoryClient, CompletableFuture<HistoryReply>> call, Predicate<HistoryState> done) {
-    return session
-        .call(cluster ->
-            HistoryClient.repeat(
-                () -> call.apply(session.history()),
-                reply -> done.test(reply.state()),
-                () -> requireAllUp(cluster)))
-        .state();
-  }
-
-  private static void requireAllUp(Administration cluster) {
-    cluster.catalog();
-    ClusterImage image = cluster.image();
-    if (image.placements().stream().anyMatch(placement -> image.liveCopies(placement) == 0)) {
-      throw new BulkException("a partition is down. 'keystone status' shows which.");
-    }
-  }
-
-  private Optional<Stored> named(BlobStore bucket, String name) {
-    return descriptionsIn(bucket)
-        .filter(stored -> stored.description.name().equals(name))
+  private Optional<Described> describe(Checkpoint checkpoint) {
+    String folder = new HistoryLayout(source.clusterId(), 0).descriptionFolder();
+    // A change of coordinator can leave two, and all workers must take the same.
+    return HistoryLayout.parse(Copies.await(own.list(folder))).stream()
+        .filter(entry -> entry.isOf(checkpoint))
+        .flatMap(entry -> read(own, entry.object(), checkpoint.name()).stream())
         .findFirst();
   }
 
-  /** The cluster's, latest first. */
-  private Stream<Stored> descriptionsIn(BlobStore bucket) {
-    String folder = new HistoryLayout(session.bucketLayout().clusterId(), 0).descriptionFolder();
-    return HistoryLayout.parse(Copies.await(bucket.list(folder))).stream()
-        .sorted(StoredHistory.IN_ORDER.reversed())
-        .map(HistoryLayout.Entry::object)
-        .map(object -> {
-          byte[] bytes =
-              Copies.await(
-                  bucket.get(
-                      object.name(), 0, Math.toIntExact(object.sizeBytes()), Replay.PATIENT));
-          return new Stored(object, bytes, Description.decode(bytes, object.name()));
-        });
+  private static Optional<Described> read(BlobStore bucket, BlobInfo object, String checkpoint) {
+    return Copies.unlessGone(bucket, object)
+        .flatMap(bytes ->
+            Optional.of(Description.decode(bytes, object.name()))
+                .filter(found -> found.name().equals(checkpoint))
+                .map(found ->
+                    new Described(object.name(), bytes, found.version(), found.objectSizes())));
+  }
+
+  /** A claim is for good, so the backup is given up. */
+  private void requireUnclaimed(Described backup, String checkpoint) {
+    if (isClaimed(backup.objects.keySet())) {
+      cluster.drop(backup.version, checkpoint);
+      throw claimed();
+    }
+  }
+
+  /**
+   * Whether this cluster's folders, or those of some objects, are swept by a cluster that runs on
+   * the bucket. After a restore in place, a graph has objects in the folders of earlier clusters.
+   */
+  private boolean isClaimed(Set<String> objects) {
+    Set<Long> clusters = BucketLayout.clustersOf(objects);
+    clusters.add(source.clusterId());
+    return clusters.stream().anyMatch(this::hasClaim);
+  }
+
+  private boolean hasClaim(long clusterId) {
+    return Copies.await(Markers.isClaimed(target, clusterId));
+  }
+
+  private static BulkException claimed() {
+    return new BulkException(
+        "that bucket is the cluster's own, or that of a cluster with which it shares objects by a restore in place. Use another.");
+  }
+
+  private static BulkException overtaken() {
+    return new BulkException("another run has removed a part of this backup, so none was made.");
   }
 }

@@ -21,6 +21,7 @@ import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.BackupFile.Copy;
 import keystone.runtime.Checked;
@@ -47,9 +48,7 @@ record Copies(BackupFolder folder) {
     try {
       Copy copy = new Copy(name, sizeBytes, fetch(blobs, name, sizeBytes, fetched));
       if (!ObjectCheck.isSound(fetched)) {
-        throw new BulkException(
-            "the object %s is corrupt in the bucket: one of its pages fails its checksum."
-                .formatted(name));
+        throw corrupt(name);
       }
       // The file may be the bucket's already, if a run that mended it failed later.
       if (earlier != null
@@ -66,8 +65,14 @@ record Copies(BackupFolder folder) {
     }
   }
 
-  private static int fetch(BlobStore blobs, String name, long sizeBytes, Path target)
-      throws IOException {
+  static BulkException corrupt(String name) {
+    return new BulkException(
+        "the object %s is corrupt in the bucket: one of its pages fails its checksum."
+            .formatted(name));
+  }
+
+  /** Returns the checksum of what it has written. */
+  static int fetch(BlobStore blobs, String name, long sizeBytes, Path target) throws IOException {
     CRC32C checksum = new CRC32C();
     try (FileChannel file = FileChannel.open(target, CREATE, TRUNCATE_EXISTING, WRITE)) {
       for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
@@ -96,18 +101,19 @@ record Copies(BackupFolder folder) {
     }
   }
 
-  /** Copies an object from one store to another. */
-  static void transfer(BlobStore from, String name, long sizeBytes, BlobStore to, String newName) {
-    BlobSink sink = new BlobSink(to, newName, Priority.DURABILITY, Copies::await);
-    try {
-      for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
-        sink.write(piece(from, name, offset, sizeBytes));
-      }
-      sink.finish();
-    } catch (RuntimeException e) {
-      sink.abort();
-      throw e;
-    }
+  /** The whole of a listed object, unless it has been deleted since. */
+  static Optional<byte[]> unlessGone(BlobStore blobs, BlobInfo object) {
+    return await(
+            Markers.found(
+                blobs.get(object.name(), 0, Math.toIntExact(object.sizeBytes()), PATIENT)))
+        .or(() -> {
+          if (find(blobs, object.name()).isPresent()) {
+            throw new BulkException(
+                "the bucket lists %s, but does not give it. Check the list and order of its endpoints."
+                    .formatted(object.name()));
+          }
+          return Optional.empty();
+        });
   }
 
   static Optional<BlobInfo> find(BlobStore blobs, String name) {

@@ -2,13 +2,18 @@ package keystone.bulk.backup;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
 import keystone.bulk.Progress;
@@ -16,6 +21,7 @@ import keystone.bulk.Workers;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
 import keystone.proxy.system.Administration;
+import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
@@ -52,9 +58,13 @@ public final class HistoryRestore implements AutoCloseable {
     this.progress = progress;
   }
 
-  /** The point that would be restored. It needs no cluster. */
-  public RestorePoint find() {
-    return find(0);
+  /**
+   * The point that would be restored, unless that would fail for its objects. It needs no cluster.
+   */
+  public RestorePoint check() {
+    RestorePoint point = find(0);
+    requireObjects(point, point.checkpoint().isBackup());
+    return point;
   }
 
   /** Copies the objects, so the cluster that wrote them may go on. */
@@ -67,22 +77,33 @@ public final class HistoryRestore implements AutoCloseable {
     List<List<SegmentRef>> replayed = replay(point, both, adoption);
     Staging staging = adoption.staging(progress);
     int count = session.call(Administration::partitionCount);
-    List<List<SegmentRef>> segments =
-        count > replayed.size()
-            ? loops.split(replayed, count, point.catalog(), both, staging)
-            : staging.copy(
-                replayed,
-                name -> BucketLayout.isOfCluster(name, own) ? null : name,
-                "Copying",
-                (name, sizeBytes, newName) ->
-                    Copies.transfer(source, name, sizeBytes, target, newName));
+    List<List<SegmentRef>> segments;
+    try (Passage passage = new Passage()) {
+      segments =
+          count > replayed.size()
+              ? loops.split(replayed, count, point.catalog(), both, staging)
+              : staging.copy(
+                  replayed,
+                  name -> BucketLayout.isOfCluster(name, own) ? null : name,
+                  "Copying",
+                  (name, sizeBytes, newName) ->
+                      passage.copy(source, name, sizeBytes, target, newName));
+    }
     adoption.publish(point.catalog().withoutCommonValues(), point.nextId(), segments);
     return point;
   }
 
-  /** Takes the objects over where they lie, and stops every cluster that could delete one. */
+  /**
+   * Takes the objects over where they lie, and stops every cluster that could delete one.
+   *
+   * @param unchecked whether to use a backup without reading it through
+   */
   public RestorePoint inPlace(
-      ClusterSession session, Takeover takeover, Instant now, boolean ignoreItsTime) {
+      ClusterSession session,
+      Takeover takeover,
+      boolean unchecked,
+      Instant now,
+      boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
     RestorePoint first = find(own);
     int partitions = first.checkpoint().manifests().size();
@@ -92,18 +113,30 @@ public final class HistoryRestore implements AutoCloseable {
               .formatted(partitions));
     }
     Adoption adoption = begin(session, source, first, now, ignoreItsTime);
-    long origin = first.layout().clusterId();
-    List<Long> family =
-        onFiber(() -> new StoredHistory(source).family(origin)).stream()
-            .filter(each -> each != own)
-            .toList();
-    new Workers(family.size(), progress)
-        .forEach("Taking the bucket over", family.size(), (_, at) -> takeover.from(family.get(at)));
-    // Until now it could add epochs, and drop checkpoints.
-    RestorePoint point = find(own);
+    requireObjects(first, first.checkpoint().isBackup() && !unchecked);
+    RestorePoint point = first;
+    List<Long> family = new ArrayList<>();
+    while (true) {
+      List<Long> more =
+          sharersOf(point).stream().filter(each -> each != own && !family.contains(each)).toList();
+      if (more.isEmpty()) {
+        break;
+      }
+      new Workers(more.size(), progress)
+          .forEach("Taking the bucket over", more.size(), (_, at) -> takeover.from(more.get(at)));
+      family.addAll(more);
+      // Until now they could add epochs and backups, and remove them.
+      point = find(own);
+    }
+    if (point.checkpoint().isBackup() && point.version() != first.version()) {
+      requireObjects(point, !unchecked);
+    }
     List<List<SegmentRef>> segments = replay(point, source, adoption);
-    Copies.await(
-        source.put(HistoryLayout.heir(own, origin), ByteBuffer.allocate(1), Priority.DURABILITY));
+    for (long earlier : family) {
+      Copies.await(
+          source.put(
+              HistoryLayout.heir(own, earlier), ByteBuffer.allocate(1), Priority.DURABILITY));
+    }
     adoption.publish(
         point.catalog().withoutCommonValues(),
         point.nextId(),
@@ -127,7 +160,50 @@ public final class HistoryRestore implements AutoCloseable {
             cluster::catalog));
   }
 
+  /** The clusters whose folders go with a point's (K8). */
+  private Set<Long> sharersOf(RestorePoint point) {
+    return onFiber(() -> {
+      StoredHistory history = new StoredHistory(source);
+      Set<Long> family = history.family(point.layout().clusterId());
+      Set<Long> sharers = history.sharers(point.layout().clusterId());
+      for (long other : sharers) {
+        if (!family.contains(other) && Fiber.await(Markers.hasRunOn(source, other))) {
+          throw new BulkException(
+              "that graph shares objects with the cluster %016x, which has run on this bucket and would lose it. Restore without --in-place."
+                  .formatted(other));
+        }
+      }
+      return sharers;
+    });
+  }
+
+  /** Throws unless the bucket has the checkpoint's objects, and the files of changes. */
+  private void requireObjects(RestorePoint point, boolean everyPage) {
+    SortedMap<String, Long> sizes = point.checkpoint().objectSizes();
+    List<Map.Entry<String, Long>> objects = new ArrayList<>(sizes.entrySet());
+    point.files().forEach(file -> objects.add(Map.entry(file.name(), (long) file.sizeBytes())));
+    try (Passage passage = new Passage()) {
+      new Workers(Copies.WORKERS, progress)
+          .forEach(
+              "Checking",
+              objects.size(),
+              (_, at) -> {
+                String name = objects.get(at).getKey();
+                long sizeBytes = objects.get(at).getValue();
+                if (everyPage && sizes.containsKey(name)) {
+                  passage.check(source, name, sizeBytes);
+                } else {
+                  var _ = Copies.piece(source, name, sizeBytes - 1, sizeBytes);
+                }
+              });
+    }
+  }
+
   private RestorePoint find(long target) {
+    try (EndpointList endpoints = new EndpointList(source)) {
+      var _ = endpoints.check();
+    }
+
     return onFiber(() -> choice.find(new StoredHistory(source), target));
   }
 

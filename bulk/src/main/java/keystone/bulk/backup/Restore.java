@@ -31,11 +31,12 @@ public final class Restore {
 
   /** Reads the description of a backup, or of a folder's latest. */
   public Restore(Path path, Progress progress) throws IOException {
-    file = Series.find(path);
+    file = FolderContents.find(path);
     backup = BackupFile.read(file);
     copies = new Copies(BackupFolder.holding(file));
     // A later backup may have replaced a copy that was corrupt when this one took it.
-    Map<String, Copy> mended = backup.vetted() ? Map.of() : Series.read(copies.folder()).vetted();
+    Map<String, Copy> mended =
+        backup.vetted() ? Map.of() : FolderContents.read(copies.folder()).vetted();
     all = backup.copies().stream().map(copy -> mended.getOrDefault(copy.name(), copy)).toList();
     this.progress = progress;
   }

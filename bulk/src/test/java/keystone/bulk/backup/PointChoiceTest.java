@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 final class PointChoiceTest {
   private static final HistoryLayout ORIGINAL = new HistoryLayout(0xa, 0);
   private static final HistoryLayout HEIR = new HistoryLayout(0xb, 0);
-  private static final Catalog SCHEMA =
+  static final Catalog SCHEMA =
       Catalog.ofSchema(
           1,
           new Tokens(List.of("", "A")),

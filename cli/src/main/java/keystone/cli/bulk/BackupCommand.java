@@ -3,12 +3,10 @@ package keystone.cli.bulk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.blob.s3.S3BlobStore;
 import keystone.blob.s3.S3Settings;
@@ -72,32 +70,25 @@ public final class BackupCommand implements Callable<Integer> {
     return target != null ? toBucket(target) : toFolder(requireNonNull(folder));
   }
 
-  private int toBucket(S3Settings settings) throws IOException {
+  private int toBucket(S3Settings settings) {
     ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
     BucketBackup.Result result;
-    Path scratch = Files.createTempDirectory("keystone-backup");
+
     try (progress;
         NettyLoop loop = new NettyLoop("blobs");
         BlobStore source = S3BlobStore.open(blob.settings(cluster.blobEndpoints()), loop);
         BlobStore target = S3BlobStore.open(settings, loop);
         ClusterSession session = new ClusterSession(cluster.directory())) {
       result =
-          new BucketBackup(
+          BucketBackup.of(
                   session,
                   new BlobScheduler(source, loop),
                   new BlobScheduler(target, loop),
-                  scratch,
                   progress)
               .run(bucket.name(), bucket.share(), keep);
     } catch (BulkException e) {
       throw new CommandFailure(
           e.getMessage() + "\nWhat has been copied stays for the next run.", e);
-    } finally {
-      try (Stream<Path> left = Files.walk(scratch)) {
-        for (Path each : left.toList().reversed()) {
-          Files.delete(each);
-        }
-      }
     }
     command
         .commandLine()

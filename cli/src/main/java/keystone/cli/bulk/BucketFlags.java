@@ -2,7 +2,6 @@ package keystone.cli.bulk;
 
 import java.net.URI;
 import java.util.List;
-import java.util.Objects;
 import keystone.blob.s3.S3Settings;
 import keystone.bulk.backup.BucketBackup;
 import keystone.cli.BadFlags;
@@ -25,6 +24,18 @@ final class BucketFlags {
       split = ",",
       description = "That bucket's S3 servers, if not the cluster's.")
   private @Nullable List<URI> endpoints;
+
+  @Option(
+      names = "--to-region",
+      paramLabel = "NAME",
+      description = "Its region, if not the cluster's.")
+  private @Nullable String region;
+
+  @Option(
+      names = "--to-kms-key",
+      paramLabel = "ID",
+      description = "Its key for aws:kms, if not the cluster's.")
+  private @Nullable String kmsKey;
 
   @Option(
       names = "--name",
@@ -50,14 +61,17 @@ final class BucketFlags {
     if (workers < 1 || worker < 0 || worker >= workers) {
       throw new BadFlags("--worker must be from 0 to one less than --workers");
     }
-    if (namesFolder && (name != null || workers > 1)) {
-      throw new BadFlags("--name and --workers are for a backup to a bucket");
+    if (namesFolder && (name != null || workers > 1 || region != null || kmsKey != null)) {
+      throw new BadFlags(
+          "--to-region, --to-kms-key, --name and --workers are for a backup to a bucket");
     }
     if (name == null ? workers > 1 : name.isEmpty() || name.length() > MAX_NAME_CHARS) {
       throw new BadFlags(
           "give every worker the same --name, of 1 to " + MAX_NAME_CHARS + " characters");
     }
-    return namesFolder ? null : elsewhere(own, endpoints, bucket);
+    return namesFolder
+        ? null
+        : BadFlags.checking(() -> own.elsewhere(endpoints, bucket, region, kmsKey));
   }
 
   @Nullable String name() {
@@ -66,16 +80,5 @@ final class BucketFlags {
 
   BucketBackup.Share share() {
     return new BucketBackup.Share(worker, workers);
-  }
-
-  /** Settings that differ only in what is given. */
-  static S3Settings elsewhere(
-      S3Settings own, @Nullable List<URI> endpoints, @Nullable String bucket) {
-    return BadFlags.checking(() ->
-        new S3Settings(
-            Objects.requireNonNullElse(endpoints, own.endpoints()),
-            Objects.requireNonNullElse(bucket, own.bucket()),
-            own.region(),
-            own.credentials()));
   }
 }

@@ -41,6 +41,16 @@ final class HistoryFlags {
           "Copy nothing: take the objects over, and stop the cluster that wrote them for good.")
   private boolean inPlace;
 
+  // Saves reading a backup through before it is used in place; that time was not measured. Off
+  // because
+  // the restore uses the other backups up, and damage would show only afterwards. Use it after
+  // --check, or when
+  // the graph is too large to wait for. See journal/bugs/030-a2-backups-that-deleted-too-much.md.
+  @Option(
+      names = "--unchecked",
+      description = "With --in-place, do not read a backup through first.")
+  private boolean unchecked;
+
   @Option(
       names = "--source-endpoint",
       paramLabel = "URL",
@@ -54,6 +64,12 @@ final class HistoryFlags {
       paramLabel = "NAME",
       description = "Its bucket, if not the new cluster's.")
   private @Nullable String bucket;
+
+  @Option(
+      names = "--source-region",
+      paramLabel = "NAME",
+      description = "Its region, if not the new cluster's.")
+  private @Nullable String region;
 
   @Option(
       names = "--source-cluster",
@@ -92,7 +108,10 @@ final class HistoryFlags {
         != 1) {
       throw new BadFlags("give one of --from, --to-time and --to-checkpoint");
     }
-    boolean elsewhere = endpoints != null || bucket != null;
+    boolean elsewhere = endpoints != null || bucket != null || region != null;
+    if (unchecked && !inPlace) {
+      throw new BadFlags("--unchecked goes only with --in-place");
+    }
     if (namesBackup && (inPlace || elsewhere || cluster != null)) {
       throw new BadFlags("--in-place and the --source flags do not go with --from");
     }
@@ -109,7 +128,11 @@ final class HistoryFlags {
     return inPlace;
   }
 
+  boolean unchecked() {
+    return unchecked;
+  }
+
   S3Settings source(S3Settings target) {
-    return BucketFlags.elsewhere(target, endpoints, bucket);
+    return BadFlags.checking(() -> target.elsewhere(endpoints, bucket, region, null));
   }
 }

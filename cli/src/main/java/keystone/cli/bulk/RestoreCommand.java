@@ -55,7 +55,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--check",
       description =
-          "Only read the backup through, or find the point in the history. Needs no cluster.")
+          "Only read the backup through, or find the point in the history and its objects. Needs no cluster.")
   private boolean checkOnly;
 
   // Restores a backup that was dated by a fast clock; there is nothing to measure. Off because a
@@ -85,7 +85,7 @@ public final class RestoreCommand implements Callable<Integer> {
         BlobStore target = S3BlobStore.open(own, loop);
         HistoryRestore restore =
             new HistoryRestore(new BlobScheduler(source, loop), choice, progress)) {
-      point = checkOnly ? restore.find() : load(restore, new BlobScheduler(target, loop));
+      point = checkOnly ? restore.check() : load(restore, new BlobScheduler(target, loop));
     } catch (BulkException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
@@ -112,6 +112,7 @@ public final class RestoreCommand implements Callable<Integer> {
           ? restore.inPlace(
               session,
               other -> HandOver.retire(other, session.ownerRecord(), target),
+              history.unchecked(),
               Instant.now(),
               ignoreBackupTime)
           : restore.copyInto(session, target, Instant.now(), ignoreBackupTime);

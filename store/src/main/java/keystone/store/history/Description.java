@@ -2,6 +2,8 @@ package keystone.store.history;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.store.manifest.Manifest;
@@ -25,7 +27,21 @@ public record Description(
     long nextId,
     Catalog catalog,
     List<Manifest> manifests) {
+  /** Starts the names of the checkpoints that backups copy. */
+  public static final String BACKUP = "backup:";
+
   private static final int FORMAT = 1;
+
+  public boolean isBackup() {
+    return name.startsWith(BACKUP);
+  }
+
+  /** The size of each object, by name. */
+  public SortedMap<String, Long> objectSizes() {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    manifests.forEach(manifest -> sizes.putAll(manifest.objectSizes()));
+    return sizes;
+  }
 
   public static Description decode(byte[] object, String objectName) {
     ByteReader in = Framed.open(object, objectName, FORMAT);

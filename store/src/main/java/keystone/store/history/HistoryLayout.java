@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.history.ChangeFile;
+import keystone.wire.history.Checkpoint;
 import keystone.wire.history.Epoch;
 
 /**
@@ -22,21 +23,34 @@ import keystone.wire.history.Epoch;
  * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
  * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
+ * history/backups/CLUSTER/FIELDS      the plan of the backup whose description has those fields
+ * history/backups/removal-NONCE       the objects that a backup is about to delete
  *
  * FIELDS = OWNER_EPOCH-THROUGH-AFTER-MILLISECONDS-NONCE
  * </pre>
  */
 public record HistoryLayout(long clusterId, int ownerEpoch) {
+  /** Where backups tell each other what they need, and what they delete (K11). */
+  public static final String NOTICES = "history/backups/";
+
   static final String CHECKPOINTS = "history/checkpoints/";
   static final String HEIRS = "history/heirs/";
 
+  private static final String REMOVALS = NOTICES + "removal-";
   private static final int CHANGE_FOLDERS = 16;
   private static final Pattern FIELDS =
       Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z.]+");
 
   /** An object, which is about the versions after one and through another. */
   public record Entry(
-      BlobInfo object, HistoryLayout layout, long through, long after, long timeMillis) {}
+      BlobInfo object, HistoryLayout layout, long through, long after, long timeMillis) {
+    /** Copies of a cluster repeat its versions, in other owner epochs or at other times. */
+    public boolean isOf(Checkpoint checkpoint) {
+      return layout.ownerEpoch == checkpoint.ownerEpoch()
+          && through == checkpoint.version()
+          && timeMillis == Math.max(0, checkpoint.timeMillis());
+    }
+  }
 
   /** Leaves out whatever has another kind of name. */
   public static List<Entry> parse(List<BlobInfo> listing) {
@@ -90,6 +104,26 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   public static String heir(long heir, long source) {
     return HEIRS + "%016x/%016x".formatted(heir, source);
+  }
+
+  public static boolean isHeir(String name) {
+    return name.startsWith(HEIRS);
+  }
+
+  public static boolean isDescription(String name) {
+    return name.startsWith(CHECKPOINTS);
+  }
+
+  public static String planOf(String description) {
+    return NOTICES + description.substring(CHECKPOINTS.length());
+  }
+
+  public static String removal(long nonce) {
+    return REMOVALS + Long.toHexString(nonce);
+  }
+
+  public static boolean isRemoval(String name) {
+    return name.startsWith(REMOVALS);
   }
 
   public String restoreBegun() {

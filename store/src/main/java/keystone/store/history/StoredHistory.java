@@ -18,8 +18,10 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
+import keystone.blob.lease.Markers;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.io.FormatException;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout.Entry;
 import keystone.store.manifest.BucketLayout;
@@ -62,21 +64,53 @@ public final class StoredHistory {
         Instant.ofEpochMilli(points.getLast().timeMillis()));
   }
 
-  /** A cluster, and all that restores in place have joined it to. They may share objects (K8). */
+  /** A cluster, and all that restores in place have joined it to in this bucket (K8). */
   public Set<Long> family(long cluster) {
-    List<List<Long>> pairs =
-        Fiber.await(blobs.list(HistoryLayout.HEIRS)).stream()
-            .map(BlobInfo::name)
-            .map(name ->
-                List.of(
-                    BucketLayout.clusterOf(name),
-                    HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('/') + 1))))
-            .toList();
-    Set<Long> family = new TreeSet<>(Set.of(cluster));
-    for (int round = 0; round < pairs.size(); round++) {
-      pairs.stream().filter(pair -> !Collections.disjoint(pair, family)).forEach(family::addAll);
+    return joinedTo(cluster, heirs());
+  }
+
+  /**
+   * A cluster's family, and all that have objects in the same folders. A backup brings no record of
+   * the restores that came before it.
+   */
+  public Set<Long> sharers(long cluster) {
+    List<Set<Long>> groups = new ArrayList<>(heirs());
+    for (Entry entry : checkpoints) {
+      Set<Long> group = new TreeSet<>(Set.of(entry.layout().clusterId()));
+      ifReadable(entry)
+          .ifPresent(found -> group.addAll(BucketLayout.clustersOf(found.objectSizes().keySet())));
+      groups.add(group);
     }
-    return family;
+    return joinedTo(cluster, groups);
+  }
+
+  /** No restore can use a description that is gone or damaged. */
+  private Optional<Description> ifReadable(Entry entry) {
+    try {
+      return Fiber.await(Markers.found(fetch(entry)))
+          .map(bytes -> Description.decode(bytes, entry.object().name()));
+    } catch (FormatException e) {
+      return Optional.empty();
+    }
+  }
+
+  private List<Set<Long>> heirs() {
+    return Fiber.await(blobs.list(HistoryLayout.HEIRS)).stream()
+        .map(BlobInfo::name)
+        .map(name ->
+            Set.of(
+                BucketLayout.clusterOf(name),
+                HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('/') + 1))))
+        .toList();
+  }
+
+  private static Set<Long> joinedTo(long cluster, List<Set<Long>> groups) {
+    Set<Long> joined = new TreeSet<>(Set.of(cluster));
+    for (int before = 0; before < joined.size(); ) {
+      before = joined.size();
+      groups.stream().filter(group -> !Collections.disjoint(group, joined)).forEach(joined::addAll);
+    }
+    return joined;
   }
 
   /**

@@ -2,10 +2,14 @@ package keystone.store.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import keystone.model.Digests;
 
 /**
@@ -31,6 +35,9 @@ import keystone.model.Digests;
 public record BucketLayout(long clusterId, int ownerEpoch) {
   private static final int CLUSTER_DIGITS = 16;
   private static final Pattern CLUSTER_FOLDER = Pattern.compile("(?:^|/)([0-9a-f]{16})/");
+
+  private static final Pattern GRAPH_FOLDER =
+      Pattern.compile("([0-9a-f]{1,2}/)?[0-9a-f]{16}/(p[0-9]+|import)/");
 
   /** The start of the names of one job's objects. A term's one primary numbers its jobs. */
   public String jobPrefix(int partition, long term, long job, long nonce) {
@@ -96,6 +103,19 @@ public record BucketLayout(long clusterId, int ownerEpoch) {
   public static long clusterOf(String name) {
     Matcher folder = CLUSTER_FOLDER.matcher(name);
     return folder.find() ? HexFormat.fromHexDigitsToLong(folder.group(1)) : 0;
+  }
+
+  /** The clusters in whose folders some names are. */
+  public static Set<Long> clustersOf(Collection<String> names) {
+    return names.stream()
+        .map(BucketLayout::clusterOf)
+        .filter(cluster -> cluster != 0)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Whether a name is in the folder of a partition or of an import. */
+  public static boolean isOfGraph(String name) {
+    return GRAPH_FOLDER.matcher(name).lookingAt();
   }
 
   /** The session of a name in an import's folder, or -1. */

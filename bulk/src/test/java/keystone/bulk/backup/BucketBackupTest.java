@@ -1,0 +1,265 @@
+package keystone.bulk.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.blob.BlobInfo;
+import keystone.blob.BlobStore;
+import keystone.blob.ForwardingBlobStore;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.Priority;
+import keystone.blob.s3.S3BlobStore;
+import keystone.blob.s3.S3Settings;
+import keystone.blob.service.BlobServer;
+import keystone.blob.service.BlobSettings;
+import keystone.store.history.HistoryLayout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a bucket of backups keeps, reuses and refuses (K10 to K12). */
+final class BucketBackupTest {
+  private static final int ALL = Integer.MAX_VALUE;
+  private static final String DESCRIPTION = "history/checkpoints/";
+  private static final String REMOVAL = "history/backups/removal-";
+
+  private final AtomicLong storeMillis = new AtomicLong();
+  private final MemoryBlobStore vault = new MemoryBlobStore(Runnable::run, storeMillis::get);
+  private final BackedUpCluster first = new BackedUpCluster(0xa);
+  private final BackedUpCluster second = new BackedUpCluster(0xb);
+
+  @Test
+  void keepRemovesEarlierBackupsWithAllThatOnlyTheyNeed() {
+    put("000000000000000a/notes.txt", new byte[1]);
+    first.holding(1, 2).backUp(vault, "monday", 1);
+    put(first.name(9), new byte[1]);
+
+    BucketBackup.Result made = first.holding(2, 3).backUp(vault, "tuesday", 1);
+
+    assertThat(made.copiedBytes()).isEqualTo(made.sizeBytes() / 2);
+    assertThat(first.check(vault, "tuesday")).isEqualTo(made.version());
+    assertThat(vault.names())
+        .filteredOn(name -> !name.startsWith("history/"))
+        .containsOnly(first.name(2), first.name(3), "000000000000000a/notes.txt");
+    assertThat(vault.names())
+        .filteredOn(name -> name.matches("history/(backups|checkpoints).*"))
+        .hasSize(2);
+    assertThat(first.checkpoints()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, before its backup", "500, another way"})
+  void aClusterThatWasPutBackIsRefused(long version, String reason) {
+    long made = first.holding(1).backUp(vault, "monday", 1).version();
+    first.office = 2;
+    first.version = version;
+
+    assertThatThrownBy(() -> first.holding(2).backUp(vault, null, 1)).hasMessageContaining(reason);
+    assertThat(first.check(vault, "monday")).isEqualTo(made);
+  }
+
+  @Test
+  void aCopyNeitherRemovesItsOriginalsBackupNorTakesItForItsOwn() {
+    long made = first.holding(1).backUp(vault, "before", 1).version();
+    first.ownerEpoch = 1;
+    first.office = 2;
+
+    first.holding(2).backUp(vault, "after", 1);
+
+    assertThat(first.check(vault, "before")).isEqualTo(made);
+    assertThatThrownBy(() -> first.backUp(vault, "before", 1)).hasMessageContaining("another copy");
+  }
+
+  @Test
+  void anObjectInAnotherClustersFolderGoesWithTheLastBackupThatNamesIt() {
+    long made = second.holding(List.of(first.name(1))).backUp(vault, "seeded", 1).version();
+
+    first.holding(2).backUp(vault, null, 1);
+    assertThat(second.check(vault, "seeded")).isEqualTo(made);
+
+    second.holding(3).backUp(vault, null, 1);
+    assertThat(vault.names()).doesNotContain(first.name(1)).contains(first.name(2));
+  }
+
+  @Test
+  void anotherClustersUnfinishedBackupKeepsItsObjects() {
+    BlobStore slow = before("put " + DESCRIPTION, () -> first.holding(2).backUp(vault, null, 1));
+
+    long made = second.holding(List.of(first.name(1))).backUp(slow, null, 1).version();
+
+    assertThat(second.check(vault, "")).isEqualTo(made);
+  }
+
+  @Test
+  void aRunThatALaterOneHasOvertakenFailsAndLeavesThatWhole() {
+    BlobStore slow = before("put " + DESCRIPTION, () -> first.holding(2).backUp(vault, null, 1));
+
+    assertThatThrownBy(() -> first.holding(1).backUp(slow, null, 1))
+        .hasMessageContaining("none was made");
+
+    assertThat(first.check(vault, "")).isEqualTo(first.version);
+    assertThat(vault.names()).filteredOn(HistoryLayout::isDescription).hasSize(1);
+  }
+
+  @Test
+  void aSlowBackupDoesNotRemoveItself() {
+    BlobStore slow = before("put " + DESCRIPTION, () -> first.holding(2).backUp(vault, "quick", 1));
+
+    long made = first.holding(1).backUp(slow, "slow", 1).version();
+
+    assertThat(first.check(vault, "slow")).isEqualTo(made);
+    assertThat(first.check(vault, "quick")).isGreaterThan(made);
+  }
+
+  @Test
+  void aBackupThatEndsBeforeARemovalIsAnnouncedIsSpared() {
+    first.holding(1).backUp(vault, null, 1);
+    second.holding(List.of(first.name(1)));
+
+    first.holding(2).backUp(before("put " + REMOVAL, () -> second.backUp(vault, null, 1)), null, 1);
+
+    assertThat(second.check(vault, "")).isEqualTo(second.version);
+  }
+
+  @Test
+  void noBackupReliesOnAnObjectThatIsBeingRemovedUntilTheRemovalLapses() {
+    first.holding(1).backUp(vault, null, 1);
+    second.holding(List.of(first.name(1)));
+    BlobStore slow = before("delete " + first.name(1), () -> second.backUp(vault, null, 1));
+
+    // The second's refusal also ends the first, as a kill would.
+    assertThatThrownBy(() -> first.holding(2).backUp(slow, null, 1))
+        .hasMessageContaining("another run is removing");
+    storeMillis.addAndGet(BucketPruning.LAPSE.toMillis());
+
+    assertThat(second.backUp(vault, null, 1).version()).isEqualTo(second.check(vault, ""));
+    assertThat(vault.names()).noneMatch(HistoryLayout::isRemoval);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put " + REMOVAL, "delete " + DESCRIPTION})
+  void aRestoreInPlaceThatCouldStillReadItsDescriptionKeepsItsObjects(String step) {
+    first.holding(1).backUp(vault, null, 1);
+    String claim = "000000000000000a/claim-0";
+
+    first.holding(2).backUp(before(step, () -> put(claim, new byte[1])), null, 1);
+
+    assertThat(vault.names()).contains(first.name(1), claim);
+  }
+
+  @Test
+  void nothingIsRemovedWhereAnEarlierReleaseHasRestoredInPlace() {
+    first.holding(1).backUp(vault, null, 1);
+    put(HistoryLayout.heir(0xc, 0xb), new byte[1]);
+
+    first.holding(2).backUp(vault, null, 1);
+
+    assertThat(vault.names()).contains(first.name(1));
+  }
+
+  @Test
+  void noBackupGoesIntoFoldersThatARunningClusterSweeps() {
+    put("000000000000000a/claim-0", new byte[1]);
+
+    assertThatThrownBy(() -> second.holding(List.of(first.name(1))).backUp(vault, null, 1))
+        .hasMessageContaining("shares objects");
+    assertThat(second.checkpoints()).isEmpty();
+  }
+
+  @Test
+  void damageFailsTheCheckAndIsMendedByTheNextBackup() {
+    long made = first.holding(1).backUp(vault, "monday", ALL).version();
+    damage(first.name(1));
+    assertThatThrownBy(() -> first.check(vault, "monday")).hasMessageContaining("corrupt");
+
+    assertThat(first.backUp(vault, "tuesday", ALL).copiedBytes()).isPositive();
+
+    assertThat(first.check(vault, "monday")).isEqualTo(made);
+  }
+
+  @Test
+  void anUnreadableDescriptionKeepsEveryObjectAndStopsNoBackup() {
+    first.holding(1).backUp(vault, "monday", 1);
+    damage(DESCRIPTION);
+
+    assertThat(first.holding(2).backUp(vault, "tuesday", 1).version())
+        .isEqualTo(first.check(vault, "tuesday"));
+    assertThat(vault.names()).contains(first.name(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherListOfEndpointsIsRefused(boolean recorded, @TempDir Path folder) throws IOException {
+    try (BlobServer one = BlobServer.start(BlobSettings.loopback(folder.resolve("one")));
+        BlobServer two = BlobServer.start(BlobSettings.loopback(folder.resolve("two")));
+        BlobStore both = open(one, two);
+        BlobStore swapped = open(two, one);
+        BlobStore onlyOne = open(one);
+        BlobStore onlyTwo = open(two)) {
+      long made =
+          first.holding(IntStream.range(0, 16).toArray()).backUp(both, "monday", ALL).version();
+      for (BlobStore each : recorded ? List.<BlobStore>of() : List.of(onlyOne, onlyTwo)) {
+        each.list("history/endpoints/").join().forEach(object -> each.delete(object.name()).join());
+      }
+      first.holding(20);
+
+      for (BlobStore wrong : List.of(swapped, onlyOne, onlyTwo)) {
+        assertThatThrownBy(() -> first.backUp(wrong, null, ALL)).hasMessageContaining("endpoints");
+      }
+
+      first.backUp(both, null, ALL);
+      assertThat(first.check(both, "monday")).isEqualTo(made);
+    }
+  }
+
+  private static BlobStore open(BlobServer... servers) {
+    return S3BlobStore.open(
+        S3Settings.local(Stream.of(servers).map(BlobServer::endpoint).toList()));
+  }
+
+  /** The bucket, where something else happens just before the first request that starts so. */
+  private BlobStore before(String request, Runnable meanwhile) {
+    AtomicBoolean happened = new AtomicBoolean();
+    return new ForwardingBlobStore(vault) {
+      @Override
+      public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
+        sending("put " + name);
+        return super.put(name, content, priority);
+      }
+
+      @Override
+      public CompletableFuture<Void> delete(String name) {
+        sending("delete " + name);
+        return super.delete(name);
+      }
+
+      private void sending(String sent) {
+        if (sent.startsWith(request) && !happened.getAndSet(true)) {
+          meanwhile.run();
+        }
+      }
+    };
+  }
+
+  private void damage(String prefix) {
+    BlobInfo object = vault.list(prefix).join().getFirst();
+    byte[] bytes = Copies.unlessGone(vault, object).orElseThrow();
+    bytes[12] ^= 1;
+    put(object.name(), bytes);
+  }
+
+  private void put(String name, byte[] bytes) {
+    vault.put(name, ByteBuffer.wrap(bytes), Priority.DURABILITY).join();
+  }
+}
