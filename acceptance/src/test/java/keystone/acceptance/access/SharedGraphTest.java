@@ -103,6 +103,8 @@ final class SharedGraphTest {
               provider.sign(provider.claims().issuer("another")),
               provider.sign(provider.claims().claim("exp", null)),
               provider.sign(provider.claims().claim("nbf", now + 1_800)),
+              provider.sign(provider.claims().claim("exp", -9_300_000_000_000_000L)),
+              provider.sign(provider.claims().claim("nbf", 9_300_000_000_000_000L)),
               provider.sign(provider.claims().subject(null)),
               provider.sign(provider.claims().claim("groups", "strangers")))) {
         assertThat(outcome(AuthTokens.bearer(wrong), "RETURN 1"))
@@ -117,6 +119,16 @@ final class SharedGraphTest {
                     "RETURN 1"))
             .isEqualTo("TokenExpired");
       }
+    }
+  }
+
+  @Test
+  void aProviderThatServesNullIsUnavailable() throws Exception {
+    try (TestProvider provider = trusted("odd")) {
+      provider.discovery = () -> "null";
+
+      assertThat(post("Authorization: Bearer " + provider.sign(provider.claims()), "").status())
+          .isEqualTo(503);
     }
   }
 

@@ -24,10 +24,11 @@ import java.util.function.Supplier;
 final class TestProvider implements AutoCloseable {
   private final HttpServer server;
   volatile JWK key = newKey("first");
+  volatile Supplier<String> discovery = () -> "{\"jwks_uri\": \"" + issuer() + "/keys\"}";
 
   TestProvider() throws IOException, JOSEException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    serve("/.well-known/openid-configuration", () -> "{\"jwks_uri\": \"" + issuer() + "/keys\"}");
+    serve("/.well-known/openid-configuration", () -> discovery.get());
     serve("/keys", () -> new JWKSet(key).toString(true));
     server.start();
   }

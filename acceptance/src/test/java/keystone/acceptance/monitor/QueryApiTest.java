@@ -11,8 +11,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import keystone.acceptance.TestCluster;
+import keystone.model.ErrorCode;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,54 @@ final class QueryApiTest {
     assertThat(first(post("", count, ROOT))).isOne();
     assertThat(post("", "{`statement`: `SHOW TRANSACTIONS`}", ROOT).json().at("/data/values"))
         .hasSize(1);
+  }
+
+  @Test
+  void jsonGivesOnlyWholeCharacters() throws IOException {
+    String parse =
+        "{`statement`: `RETURN apoc.convert.fromJsonList($s)[0]`, `parameters`: {`s`: `['%s']`}}";
+
+    assertThat(post("", parse.formatted("a\\\\ud800"), ROOT).body())
+        .contains("half of a surrogate pair");
+    assertThat(
+            post("", parse.formatted("\\ud83d\\ude00"), ROOT)
+                .json()
+                .at("/data/values/0/0")
+                .asText())
+        .isEqualTo("😀");
+  }
+
+  @Test
+  void aRefusedRequestEndsItsTransaction() throws IOException {
+    String tooLarge =
+        "POST " + PATH + "%s HTTP/1.1\r\nHost: localhost\r\n%s\r\nContent-Length: 40000000\r\n\r\n";
+    for (Function<String, Http.Response> request :
+        List.<Function<String, Http.Response>>of(
+            open -> post(open, "{`parameters`: {`a`: 99999999999999999999}}", ROOT),
+            open -> post(open, "{`txMetadata`: {`idempotencyKey`: `late`}}", ROOT),
+            open -> post(open, "{`accessMode`: `READ`}", ROOT),
+            open -> post(open, "{`maxExecutionTime`: 5}", ROOT),
+            open -> post(open, "{`impersonatedUser`: `ana`}", ROOT),
+            open -> api.send("POST", PATH + open, "{}", ROOT, "Content-Type: text/plain"),
+            open -> api.send("POST", "/db/other/query/v2" + open, "{}", ROOT, JSON),
+            open -> api.exchange(tooLarge.formatted(open, ROOT)))) {
+      String open = begin("{`statement`: `CREATE (:Half)`}");
+      assertThat(request.apply(open).status()).isBetween(400, 415);
+
+      assertThat(post(open + "/commit", "", ROOT).body()).contains("ClientError", "rolled back");
+    }
+    assertThat(first(run("MATCH (n:Half) RETURN count(n)", ROOT))).isZero();
+  }
+
+  @Test
+  void aRepeatedCommitIsNotToldThatNothingWasApplied() throws IOException {
+    String terms = "{`accessMode`: `WRITE`, `txMetadata`: {`app`: 1}}";
+    String open = begin(terms);
+    assertThat(post(open, "{", READER).status()).isEqualTo(400);
+    assertThat(post(open + "/commit", terms, ROOT).status()).isEqualTo(202);
+
+    assertThat(post(open + "/commit", "", ROOT).json().at("/errors/0/code").asText())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN.status());
   }
 
   @Test
@@ -183,6 +233,8 @@ final class QueryApiTest {
             "{`statement`: 1}",
             "[".repeat(5000),
             "{`statement`: `RETURN 1`} 2",
+            "{`statement`: `RETURN $a`, `parameters`: {`a`: `rent\\ud83d`}}",
+            "{`statement`: `RETURN $a`, `parameters`: {`a`: {`\\ude00`: 1}}}",
             "{`statement`: `RETURN $a`, `parameters`: {`a`: 99999999999999999999}}",
             "{`statement`: `RETURN 1`, `parameters`: []}")) {
       Http.Response reply = post("", body, ROOT);
@@ -194,11 +246,11 @@ final class QueryApiTest {
   }
 
   private static String begin() throws IOException {
-    return "/tx/"
-        + post("/tx", "{`statement`: `CREATE (:InTx)`}", ROOT)
-            .json()
-            .at("/transaction/id")
-            .asText();
+    return begin("{`statement`: `CREATE (:InTx)`}");
+  }
+
+  private static String begin(String body) throws IOException {
+    return "/tx/" + post("/tx", body, ROOT).json().at("/transaction/id").asText();
   }
 
   private static Http.Response run(String statement, String user) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import keystone.model.Strings;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON as Cypher's values, and says what each part will take before it is kept. */
@@ -33,7 +34,8 @@ public final class JsonValues {
   /**
    * Reads one value.
    *
-   * @throws IllegalArgumentException if the text is anything else, or holds too large an integer
+   * @throws IllegalArgumentException if the text is anything else, or holds too large an integer or
+   *     half of a character
    */
   public static @Nullable Object read(byte[] text, LongConsumer meter) {
     return read(JSON, text, meter);
@@ -72,18 +74,25 @@ public final class JsonValues {
         for (String key = in.nextFieldName(); key != null; key = in.nextFieldName()) {
           meter.accept(Growth.ENTRY_BYTES + 2L * key.length());
           in.nextToken();
-          map.put(key, read(in, meter));
+          map.put(wellFormed(key), read(in, meter));
         }
         yield map;
       }
       case VALUE_STRING -> {
         meter.accept(Growth.ELEMENT_BYTES + 2L * in.getTextLength());
-        yield in.getText();
+        yield wellFormed(in.getText());
       }
       case VALUE_NUMBER_INT -> in.getLongValue();
       case VALUE_NUMBER_FLOAT -> in.getDoubleValue();
       case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
       default -> null;
     };
+  }
+
+  private static String wellFormed(String text) {
+    if (!Strings.isWellFormed(text)) {
+      throw new IllegalArgumentException("a string holds half of a surrogate pair");
+    }
+    return text;
   }
 }

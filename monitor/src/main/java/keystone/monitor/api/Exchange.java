@@ -77,7 +77,7 @@ final class Exchange {
     return errors(status, ErrorCode.INVALID_REQUEST, message);
   }
 
-  private static Reply errors(HttpResponseStatus status, ErrorCode code, String message) {
+  static Reply errors(HttpResponseStatus status, ErrorCode code, String message) {
     ObjectNode body = JSON.createObjectNode();
     body.putArray("errors").addObject().put("code", code.status()).put("message", message);
     return new Reply(status, MediaTypes.PLAIN, body.toString().getBytes(UTF_8));
@@ -92,6 +92,31 @@ final class Exchange {
     return database.begin(
         options().from(Visitors.clientOf(request)),
         Extras.actor(database, own, fields.get("impersonatedUser"), request.clientHost()));
+  }
+
+  /** What the request says of its whole transaction, with the defaults, by the fields' names. */
+  Map<String, Object> terms() {
+    TransactionOptions options = options();
+    return Map.of(
+        "accessMode", options.readOnly(),
+        "maxExecutionTime", options.timeoutMillis(),
+        "txMetadata", options.metadata(),
+        "impersonatedUser", Objects.requireNonNullElse(fields.get("impersonatedUser"), ""));
+  }
+
+  /** Throws if it gives other terms than its transaction began with. */
+  void requireTerms(Map<String, Object> first) {
+    terms()
+        .forEach((name, value) -> {
+          if (fields.get(name) != null
+              && !value.equals(Map.of())
+              && !value.equals(first.get(name))) {
+            throw JsonReader.invalid(
+                "Only a transaction's first request can set "
+                    + name
+                    + ". The transaction was rolled back");
+          }
+        });
   }
 
   private TransactionOptions options() {

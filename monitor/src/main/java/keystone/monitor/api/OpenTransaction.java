@@ -2,6 +2,7 @@ package keystone.monitor.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.monitor.http.Reply;
+import keystone.monitor.http.Site;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.core.ProxyLoop;
@@ -35,23 +37,32 @@ final class OpenTransaction {
       Fiber fiber, Loop.Timer expiry, CompletableFuture<Optional<KeystoneException>> result) {}
 
   private final String id = UUID.randomUUID().toString();
-  private final Map<String, OpenTransaction> all;
+  private final Transactions all;
+  private final Map<String, Object> terms;
   private final ProxyLoop proxyLoop;
   private final Identity owner;
   private final MemoryBudget.Account memory;
   private final Transaction transaction;
   private @Nullable Watch watch;
   private boolean busy;
+  private boolean mayHaveCommitted;
+
+  /** The header with which its owner last signed in. */
+  private volatile String credential;
 
   OpenTransaction(
-      Map<String, OpenTransaction> all,
+      Transactions all,
+      Map<String, Object> terms,
       ProxyLoop proxyLoop,
       Identity owner,
+      Site.Request first,
       Transaction transaction,
       MemoryBudget.Account memory) {
     this.all = all;
+    this.terms = terms;
     this.proxyLoop = proxyLoop;
     this.owner = owner;
+    this.credential = credentialOf(first);
     this.memory = memory;
     this.transaction = transaction;
   }
@@ -61,29 +72,62 @@ final class OpenTransaction {
     return proxyLoop;
   }
 
-  boolean belongsTo(Identity identity) {
-    return identity.continues(owner);
+  /** Takes a request, and who sent it. Any thread may ask. */
+  boolean belongsTo(Identity identity, Site.Request request) {
+    boolean owns = identity.continues(owner);
+    if (owns) {
+      credential = credentialOf(request);
+    }
+    return owns;
+  }
+
+  /**
+   * A request of its owner was refused, perhaps before it was signed in or read. The rest must not
+   * commit without that statement. Any thread may call it, before it sends the refusal.
+   */
+  void refused(Site.Request request) {
+    if (credentialOf(request).equals(credential)) {
+      proxyLoop
+          .loop()
+          .execute(() -> {
+            if (!mayHaveCommitted && all.find(id) != null) {
+              expire();
+            }
+          });
+    }
+  }
+
+  private static String credentialOf(Site.Request request) {
+    return request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
   }
 
   /** Runs the request's statement, if it has one. Any failure of that ends the transaction. */
   Reply serve(Exchange exchange, boolean commits) {
-    requireIdle();
+    requireNoCommit();
+    if (busy) {
+      throw JsonReader.invalid("The transaction was serving another request, and is rolled back");
+    }
     busy = true;
     boolean staysOpen = false;
     try {
       endWatch();
+      exchange.requireTerms(terms);
       // Parameters are kept for a replay.
       memory.charge((memory.usedBytes() == 0 ? OWN_BYTES : 0) + exchange.valueBytes());
+      mayHaveCommitted = commits;
       Reply reply =
           commits
               ? exchange.runLast(transaction)
               : exchange.run(transaction, id, Instant.now().plus(IDLE));
       staysOpen = !commits;
       return reply;
+    } catch (KeystoneException e) {
+      mayHaveCommitted &= e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.INTERNAL;
+      throw e;
     } finally {
       busy = false;
       if (staysOpen) {
-        all.put(id, this);
+        all.keep(id, this);
         watch();
       } else {
         forget();
@@ -93,16 +137,15 @@ final class OpenTransaction {
   }
 
   Reply rollBack(Exchange exchange) {
-    requireIdle();
-    requireNonNull(watch).expiry.cancel();
+    requireNoCommit();
     expire();
     return exchange.nothing();
   }
 
-  private void requireIdle() {
-    if (busy) {
+  private void requireNoCommit() {
+    if (mayHaveCommitted) {
       throw new KeystoneException(
-          ErrorCode.INVALID_REQUEST, "The transaction is serving another request");
+          ErrorCode.OUTCOME_UNKNOWN, "An earlier request is committing the transaction");
     }
   }
 
@@ -136,13 +179,14 @@ final class OpenTransaction {
   }
 
   private void expire() {
+    requireNonNull(watch).expiry.cancel();
     forget();
     transaction.terminate(
         new KeystoneException(ErrorCode.TERMINATED, "The client ended the transaction"));
   }
 
   private void forget() {
-    all.remove(id);
+    all.end(id, mayHaveCommitted);
     memory.shrinkTo(0);
   }
 }

@@ -3,11 +3,11 @@ package keystone.monitor.api;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +33,7 @@ public final class QueryApi implements Site {
   private final Supplier<ProxyLoop> proxyLoops;
   private final MemoryBudget budget;
   private final Visitors visitors;
-  private final Map<String, OpenTransaction> open = new ConcurrentHashMap<>();
+  private final Transactions open = new Transactions();
 
   public QueryApi(Supplier<ProxyLoop> proxyLoops, MemoryBudget budget, Visitors visitors) {
     this.proxyLoops = proxyLoops;
@@ -52,9 +52,11 @@ public final class QueryApi implements Site {
         proxyLoop.loop(),
         () -> {
           try {
-            return allowance(head, budget.open(proxyLoop.teamOf(visitors.signIn(head, proxyLoop))));
+            Identity identity = visitors.signIn(head, proxyLoop);
+            var _ = owned(head, identity);
+            return allowance(head, budget.open(proxyLoop.teamOf(identity)));
           } catch (KeystoneException e) {
-            return _ -> Optional.of(forOrigin(head, Exchange.failure(e)));
+            return _ -> Optional.of(finish(head, Exchange.failure(e)));
           }
         });
   }
@@ -68,13 +70,13 @@ public final class QueryApi implements Site {
                 + (MAX_REQUEST_BYTES >> 20)
                 + " MiB; send smaller batches";
         return Optional.of(
-            forOrigin(head, Exchange.refusal(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, why)));
+            finish(head, Exchange.refusal(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, why)));
       }
       try {
         memory.charge(2 * bytes - memory.usedBytes());
         return Optional.empty();
       } catch (KeystoneException e) {
-        return Optional.of(forOrigin(head, Exchange.failure(e)));
+        return Optional.of(finish(head, Exchange.failure(e)));
       }
     };
   }
@@ -87,12 +89,21 @@ public final class QueryApi implements Site {
             ? byHeaders(request, path)
             : Exchange.refusal(HttpResponseStatus.NOT_FOUND, "Post to /db/neo4j/query/v2");
     if (early != null) {
-      return CompletableFuture.completedFuture(forOrigin(request, early));
+      return CompletableFuture.completedFuture(finish(request, early));
     }
-    OpenTransaction named = path.group("id") == null ? null : open.get(path.group("id"));
+    OpenTransaction named = named(request);
     ProxyLoop proxyLoop = named == null ? proxyLoops.get() : named.proxyLoop();
-    return Fiber.submit(
-        proxyLoop.loop(), () -> forOrigin(request, serve(request, path, proxyLoop)));
+    return Fiber.submit(proxyLoop.loop(), () -> finish(request, serve(request, path, proxyLoop)));
+  }
+
+  private @Nullable OpenTransaction named(Request request) {
+    Matcher path = PATH.matcher(request.path());
+    return path.lookingAt() ? open.find(path.group("id")) : null;
+  }
+
+  private @Nullable OpenTransaction owned(Request request, Identity sender) {
+    OpenTransaction named = named(request);
+    return named != null && named.belongsTo(sender, request) ? named : null;
   }
 
   /** The reply to a request that is not to be run. */
@@ -121,6 +132,7 @@ public final class QueryApi implements Site {
   private Reply serve(Request request, Matcher path, ProxyLoop proxyLoop) {
     try {
       Identity identity = visitors.signIn(request, proxyLoop);
+      OpenTransaction transaction = owned(request, identity);
       Extras.database(Collections.singletonMap("db", path.group("db")));
       MemoryBudget.Account memory = budget.open(proxyLoop.teamOf(identity));
       request.ended().thenRunAsync(() -> memory.shrinkTo(0), proxyLoop.loop());
@@ -131,23 +143,24 @@ public final class QueryApi implements Site {
         }
       }
       String id = path.group("id");
-      OpenTransaction transaction =
-          id != null
-              ? open.get(id)
-              : new OpenTransaction(
-                  open,
-                  proxyLoop,
-                  identity,
-                  exchange.begin(proxyLoop, identity),
-                  budget.open(proxyLoop.teamOf(identity)));
-      if (transaction == null || !transaction.belongsTo(identity)) {
-        return Exchange.refusal(
-            HttpResponseStatus.NOT_FOUND,
-            "There is no such transaction. It may have failed or timed out, or be on another proxy");
+      boolean commits = path.group("commit") != null;
+      if (id == null) {
+        transaction =
+            new OpenTransaction(
+                open,
+                exchange.terms(),
+                proxyLoop,
+                identity,
+                request,
+                exchange.begin(proxyLoop, identity),
+                budget.open(proxyLoop.teamOf(identity)));
+      } else if (transaction == null || open.find(id) == null) {
+        // It may also have ended while the request was being read.
+        return open.missing(id, commits);
       }
       return request.method().equals(HttpMethod.DELETE)
           ? transaction.rollBack(exchange)
-          : transaction.serve(exchange, path.group("commit") != null);
+          : transaction.serve(exchange, commits);
     } catch (KeystoneException e) {
       proxyLoop.countError(e.code());
       if (e.code() == ErrorCode.OVERLOADED) {
@@ -155,6 +168,16 @@ public final class QueryApi implements Site {
       }
       return Exchange.failure(e);
     }
+  }
+
+  /** Every reply passes here. A refusal ends the transaction that its request was for. */
+  private Reply finish(Request request, Reply reply) {
+    OpenTransaction named =
+        reply.status().codeClass() == HttpStatusClass.SUCCESS ? null : named(request);
+    if (named != null) {
+      named.refused(request);
+    }
+    return forOrigin(request, reply);
   }
 
   /** Gives a site that the operator has named leave to send requests, and to read their replies. */

@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.access.AccessPolicy;
 import keystone.model.access.IdentityProvider;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class BearerTokens {
    */
   private static final int FETCH_MILLIS = 2_000;
 
+  private static final double MAX_SECONDS = 9e15;
   private static final int MAX_DOCUMENT_BYTES = 1 << 20;
   private static final ResourceRetriever HTTP =
       new DefaultResourceRetriever(FETCH_MILLIS, FETCH_MILLIS, MAX_DOCUMENT_BYTES);
@@ -68,6 +70,7 @@ final class BearerTokens {
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       JWTClaimsSet claimed = jwt.getJWTClaimsSet();
+      requireTimesFit(jwt.getPayload().toJSONObject());
       IdentityProvider provider =
           policy.providers().stream()
               .filter(each ->
@@ -97,9 +100,20 @@ final class BearerTokens {
     }
   }
 
+  /** The library turns seconds into milliseconds, and lets them overflow. */
+  private static void requireTimesFit(Map<String, Object> claims) {
+    for (String name : List.of("exp", "nbf")) {
+      if (claims.get(name) instanceof Number seconds
+          && Math.abs(seconds.doubleValue()) > MAX_SECONDS) {
+        throw refusal("its claim " + name + " is out of range");
+      }
+    }
+  }
+
   private static Identity identityOf(JWTClaimsSet claims, IdentityProvider provider) {
     if (!(claim(claims, provider.userClaim()) instanceof String name)
         || name.isEmpty()
+        || !Strings.isWellFormed(name)
         || name.length() > Settings.MAX_CHARS) {
       throw refusal("it has no name in the claim " + provider.userClaim());
     }
@@ -171,9 +185,9 @@ final class BearerTokens {
 
   private static Resource discoverKeys(URL discovery) throws IOException {
     try {
-      String keys =
-          JSONObjectUtils.getString(
-              JSONObjectUtils.parse(HTTP.retrieveResource(discovery).getContent()), "jwks_uri");
+      Map<String, Object> document =
+          JSONObjectUtils.parse(HTTP.retrieveResource(discovery).getContent());
+      String keys = document == null ? null : JSONObjectUtils.getString(document, "jwks_uri");
       if (keys == null || !TokenSource.isSafe(keys)) {
         throw new IOException(discovery + " gives no jwks_uri with https");
       }
