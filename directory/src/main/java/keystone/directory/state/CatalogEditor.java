@@ -169,8 +169,17 @@ final class CatalogEditor {
     locks.leaveAll(session);
   }
 
-  void declareKey(long fenceSession, Catalog.Key key) {
-    requireFenceWithCarriers(fenceSession, key.label());
+  /**
+   * The proxy has also found that no vertex has the label as a second one.
+   *
+   * @param oneFence whether the label's own fence must close those carriers. Another of the same
+   *     session is another transaction's, and the proxy has not looked behind it
+   */
+  void declareKey(long fenceSession, Catalog.Key key, boolean oneFence) {
+    requireFence(fenceSession, key.label());
+    for (LabelMarks.Mark mark : LabelMarks.giving(labels.name(key.label()), labels, properties)) {
+      requireFence(fenceSession, mark.carrier(), oneFence ? key.label() : mark.carrier());
+    }
     addKey(key);
   }
 
@@ -369,21 +378,14 @@ final class CatalogEditor {
   /**
    * The proxy found the label empty behind this fence. If the fence has gone, that may be untrue.
    */
-  private void requireFence(long session, int label) {
+  private void requireFence(long session, int... closed) {
     if (fences.stream()
         .noneMatch(
-            fence -> fence.session() == session && overlap(fence.labels(), new int[] {label}))) {
+            fence -> fence.session() == session && Arrays.stream(closed).allMatch(fence::closes))) {
       throw new KeystoneException(
           ErrorCode.UNAVAILABLE,
           "The proxy's session expired, or the label came into use, during the schema change");
     }
-  }
-
-  /** The proxy has also found that no vertex has the label as a second one. */
-  private void requireFenceWithCarriers(long session, int label) {
-    requireFence(session, label);
-    LabelMarks.giving(labels.name(label), labels, properties)
-        .forEach(mark -> requireFence(session, mark.carrier()));
   }
 
   private static boolean overlap(int[] some, int[] others) {

@@ -75,12 +75,17 @@ public final class DirectoryState {
   private int expectedNodes;
   private long nextId = FIRST_ID;
   private int lastIndexId;
+
+  /** The last id that was given before the second level, or that came with a backup. */
+  private int lastInheritedId;
+
   private double churnPercent;
-  private long lastSettingVersion;
+  private SettingVersions settings = SettingVersions.NONE;
   private RecentCommits recentCommits = new RecentCommits(0);
 
-  /** The same, as it was before the entry that is being applied. */
-  private long earlierSettingVersion;
+  // What they were before the entry, and the session's command, that is being applied.
+  private SettingVersions settingsBeforeEntry = SettingVersions.NONE;
+  private SettingVersions settingsBeforeCommand = SettingVersions.NONE;
 
   public DirectoryState() {
     this(ClusterImage.EMPTY);
@@ -217,7 +222,7 @@ public final class DirectoryState {
 
   public void apply(long entryVersion, byte[] entry) {
     version = entryVersion;
-    earlierSettingVersion = lastSettingVersion;
+    settingsBeforeEntry = settings;
     placements.beginEntry();
     for (Command command : EntryFormat.decode(entry)) {
       apply(command);
@@ -371,6 +376,7 @@ public final class DirectoryState {
   /** A process may have registered since the leader looked. */
   private void raiseLevel(int next) {
     if (next > level && levelSupport().stream().allMatch(process -> process.supports(next))) {
+      lastInheritedId = has(Level.SECOND) ? lastInheritedId : lastIndexId;
       level = next;
     }
   }
@@ -412,7 +418,13 @@ public final class DirectoryState {
         session.commit(commits.sequences().minus(TiedCommits.in(work, session)), version);
       }
     }
-    session.run(work.firstCommand(), work.commands(), command -> run(session, command));
+    session.run(
+        work.firstCommand(),
+        work.commands(),
+        command -> {
+          settingsBeforeCommand = settings;
+          return run(session, command);
+        });
   }
 
   private CommandResult run(Session sender, SessionCommand command) {
@@ -422,13 +434,21 @@ public final class DirectoryState {
       switch (command) {
         case SessionCommand.LeaseIds(long count) -> value = lease(count);
         case SessionCommand.Skip() -> {}
+        case SessionCommand.Requirement needed -> {
+          if (!needed.holdsIn(catalog)) {
+            throw new KeystoneException(
+                ErrorCode.CONFLICT, "Someone else has just changed the same part of the schema");
+          }
+        }
         case SessionCommand.PassFences pass -> TiedCommits.decide(pass, sender, catalog, version);
         case SessionCommand.AbortIfUndecided(TransactionId id) -> sessions.abort(id);
         case SessionCommand.Setting(long seenVersion, SessionCommand setting) -> {
-          if (earlierSettingVersion > seenVersion) {
-            throw new KeystoneException(ErrorCode.CONFLICT, SessionCommand.Setting.OUTDATED);
-          }
-          lastSettingVersion = version;
+          // Cutoffs only rise, so the order of two does not matter.
+          boolean overwrites = has(Level.SECOND) && !(setting instanceof SessionCommand.Expire);
+          (overwrites ? settingsBeforeCommand : settingsBeforeEntry)
+              .requireNoneSince(seenVersion, setting);
+          settings =
+              has(Level.SECOND) ? settings.with(setting, version) : SettingVersions.ofAll(version);
           return run(sender, setting);
         }
         case SessionCommand.Withdraw() -> sessions.withdraw(session);
@@ -450,7 +470,7 @@ public final class DirectoryState {
         case SessionCommand.TakeLock take -> edit(editor -> editor.locks().take(take, session));
         case SessionCommand.LeaveLock(long ticket) -> edit(editor -> editor.locks().leave(ticket));
         case SessionCommand.DeclareKey(long fence, Catalog.Key key) ->
-            edit(editor -> editor.declareKey(fence, key));
+            edit(editor -> editor.declareKey(fence, key, has(Level.SECOND)));
         case SessionCommand.DropKey(long fence, int label) ->
             edit(editor -> editor.dropKey(fence, label));
         case SessionCommand.SetTimeProperty time -> edit(editor -> editor.times().set(time));
@@ -508,7 +528,7 @@ public final class DirectoryState {
   private void runAllOrNone(Session sender, SessionCommand.ChangeCatalog all) {
     Catalog catalogBefore = catalog;
     int indexIdBefore = lastIndexId;
-    long settingVersionBefore = lastSettingVersion;
+    SettingVersions settingsBefore = settings;
     try {
       edit(editor -> all.accountChanges().forEach(editor.accounts()::apply));
       for (SessionCommand change : all.changes()) {
@@ -523,7 +543,7 @@ public final class DirectoryState {
     } catch (KeystoneException refused) {
       catalog = catalogBefore;
       lastIndexId = indexIdBefore;
-      lastSettingVersion = settingVersionBefore;
+      settings = settingsBefore;
       throw refused;
     }
   }
@@ -551,6 +571,7 @@ public final class DirectoryState {
                 catalog.uniques().stream().mapToInt(Unique::id))
             .max()
             .orElse(0);
+    lastInheritedId = lastIndexId;
   }
 
   /** Returns 1 if anything changed, and otherwise 0. */
@@ -575,6 +596,9 @@ public final class DirectoryState {
   private void edit(Consumer<CatalogEditor> change) {
     CatalogEditor editor = new CatalogEditor(catalog, version);
     change.accept(editor);
+    if (has(Level.SECOND)) {
+      editor.uniques().spareCheckAfter(lastInheritedId);
+    }
     catalog = editor.result();
   }
 
@@ -597,8 +621,11 @@ public final class DirectoryState {
     recentCommits.write(out);
     sessions.write(out);
     offices.write(out);
-    out.writeVarLong(lastSettingVersion);
+    settings.write(out);
     history.write(out);
+    if (out.has(Level.SECOND)) {
+      out.writeVarInt(lastInheritedId);
+    }
     return out.toArray();
   }
 
@@ -640,10 +667,13 @@ public final class DirectoryState {
       state.offices.read(in);
     }
     if (format > 2) {
-      state.lastSettingVersion = in.readVarLong();
+      state.settings = SettingVersions.read(in);
     }
     if (format >= 5) {
       state.history.read(in);
+    }
+    if (in.has(Level.SECOND)) {
+      state.lastInheritedId = in.readVarInt();
     }
 
     return state;

@@ -158,13 +158,21 @@ final class Uniques {
   }
 
   private void advance(Unique unique, Slices slices) {
-    if (slices.percent() < 100 || unique.isTentative()) {
+    if (slices.percent() < 100 || unique.isTentative() || unique.isReady()) {
       change(unique.id(), _ -> unique.withSlices(slices));
     } else if (unique.isDropped()) {
       all.remove(unique);
     } else {
       change(unique.id(), _ -> unique.entering(Unique.State.READY));
     }
+  }
+
+  /** Those with a higher id have never had a writer of an earlier release (U11). */
+  void spareCheckAfter(int lastInheritedId) {
+    all.replaceAll(unique ->
+        unique.id() > lastInheritedId && unique.needsCheck()
+            ? unique.withSlices(Slices.ALL_DONE)
+            : unique);
   }
 
   /** For a session that has ended. */

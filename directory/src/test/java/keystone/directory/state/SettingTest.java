@@ -35,9 +35,31 @@ final class SettingTest {
         .containsExactly(new TimeProperty(0, 0, 365));
   }
 
+  @Test
+  void atTheSecondLevelOnlyASettingOfTheSameTypeIsARivalEvenInTheSameEntry() {
+    apply(new Command.Found(1, 1, 1, Level.SECOND.number()));
+    for (int nonce = 1; nonce <= 3; nonce++) {
+      apply(new Command.OpenSession(nonce, null, Levels.OF_THIS_BUILD));
+    }
+    long seen = state.version();
+    apply(set(1, seen, new SessionCommand.SetTimeProperty(5, 0)));
+    state = DirectoryState.restore(state.snapshot());
+    apply(new Command.OpenSession(4, null, Levels.OF_THIS_BUILD));
+    apply(
+        setWindow(2, seen, 365),
+        setWindow(3, seen, 3),
+        set(4, seen, new SessionCommand.SetTimeProperty(5, 1)));
+
+    assertThat(state.image().catalog().timeProperties())
+        .containsExactly(new TimeProperty(5, 0), new TimeProperty(0, 0, 365));
+  }
+
   private static Command setWindow(long session, long seenVersion, long window) {
-    SessionCommand setting =
-        new SessionCommand.Setting(seenVersion, new SessionCommand.SetTimeProperty(0, 0, window));
+    return set(session, seenVersion, new SessionCommand.SetTimeProperty(0, 0, window));
+  }
+
+  private static Command set(long session, long seenVersion, SessionCommand change) {
+    SessionCommand setting = new SessionCommand.Setting(seenVersion, change);
     return new Command.Work(
         session, new SessionWork(List.of(), SequenceSet.EMPTY, 0, List.of(setting)));
   }

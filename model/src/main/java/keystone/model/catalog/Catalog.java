@@ -377,7 +377,12 @@ public record Catalog(
         timeProperties,
         fences,
         indexes,
-        uniques.stream().map(unique -> unique.withSlices(Slices.UNTOUCHED)).toList(),
+        uniques.stream()
+            .map(unique ->
+                unique.isReady() && !unique.needsCheck()
+                    ? unique
+                    : unique.withSlices(Slices.UNTOUCHED))
+            .toList(),
         users,
         teams,
         idSecret,

@@ -25,6 +25,8 @@ public record Slices(List<Long> marks) {
 
   public static final Slices UNTOUCHED = doneBefore(0);
 
+  public static final Slices ALL_DONE = doneBefore(COUNT);
+
   public static Slices doneBefore(int end) {
     return new Slices(
         IntStream.range(0, COUNT).mapToObj(slice -> slice < end ? DONE : FREE).toList());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param label or the type, if it is on edges
  * @param id from the same series as those of indexes, and never reused
  * @param entryLabel the internal label of its entries. It is reused once they have all been deleted
- * @param slices how far the build, or the deletion of entries, has come
+ * @param slices how far the build, the deletion of entries, or the check of a ready one has come
  * @param worker the session whose client waits for the build, or {@link #NO_WORKER}
  */
 public record Unique(
@@ -104,6 +104,11 @@ public record Unique(
 
   public boolean isReady() {
     return state == State.READY;
+  }
+
+  /** Whether an earlier release built it, and no check has yet found it whole (U11). */
+  public boolean needsCheck() {
+    return isReady() && percent() < 100;
   }
 
   public boolean isDropped() {

@@ -1,6 +1,5 @@
 package keystone.proxy.schema;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -305,13 +304,8 @@ final class UniquePass {
   }
 
   private void fill(Graph graph, List<EntryTable.Owner> owners) {
-    Unique unique = current(graph.catalog());
-    UniqueCover cover =
-        unique.type().onEdges()
-            ? UniqueCover.ofConstraint(unique, graph.catalog()).getFirst()
-            : requireNonNull(
-                UniqueCover.of(unique, owners.getFirst().vertex().label(), graph.catalog()));
-    List<EntryTable.Claim> claims = new ClaimRows(cover).currentClaims(graph, owners);
+    List<EntryTable.Claim> claims =
+        ClaimRows.currentClaims(graph, current(graph.catalog()), owners);
     EntryTable.Duplicate duplicate = new EntryTable(graph).fill(claims);
     if (duplicate != null) {
       throw refusal(duplicate, graph.catalog());

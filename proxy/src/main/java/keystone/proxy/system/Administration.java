@@ -203,6 +203,11 @@ public final class Administration implements Transactor, AutoCloseable {
     };
   }
 
+  /** The process's session with the directory, or 0 while it has none. */
+  public long session() {
+    return directory.sessionId();
+  }
+
   /** The newest version that the process has heard of. */
   public long knownVersion() {
     return directory.latestVersion();

@@ -8,6 +8,7 @@ import keystone.proxy.outliers.FilterSharing;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.records.Janitor;
+import keystone.proxy.schema.InheritedSchema;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.proxy.system.Administration;
 import keystone.query.gds.ProjectedGraphs;
@@ -32,6 +33,7 @@ public record BackgroundJobs(
     loop.execute(() -> spawn(this::keepOutliers));
     loop.execute(() -> spawn(this::refreshLocators));
     loop.execute(() -> spawn(this::resumeConstraints));
+    loop.execute(() -> spawn(this::checkInheritedSchema));
     loop.execute(() -> {
       spawn(own -> new Janitor(loop, own).resumeDeletes());
       spawn(own -> new Janitor(loop, own).expireKeys());
@@ -57,6 +59,14 @@ public record BackgroundJobs(
   private void refreshLocators(Administration own) {
     new Janitor(loop, own)
         .repeat("The upkeep of locators", OutlierUpkeep.PERIOD_NANOS, locators::review);
+  }
+
+  private void checkInheritedSchema(Administration own) {
+    new Janitor(loop, own)
+        .repeat(
+            "The check of an earlier release's schema",
+            UniqueBuilds.PAUSE_NANOS,
+            new InheritedSchema(own)::review);
   }
 
   private void resumeConstraints(Administration own) {

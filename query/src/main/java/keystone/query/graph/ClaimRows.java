@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
+import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
@@ -69,8 +71,25 @@ public final class ClaimRows {
     return claims;
   }
 
-  /** The claims that some elements have in a transaction, in one round. */
-  public List<EntryTable.Claim> currentClaims(Graph graph, List<EntryTable.Owner> owners) {
+  /** The claims that some elements have in a transaction, in one round for each carrier. */
+  public static List<EntryTable.Claim> currentClaims(
+      Graph graph, Unique unique, Collection<EntryTable.Owner> owners) {
+    boolean onEdges = unique.type().onEdges();
+    List<EntryTable.Claim> claims = new ArrayList<>(owners.size());
+    for (UniqueCover cover : UniqueCover.ofConstraint(unique, graph.catalog())) {
+      List<EntryTable.Owner> covered =
+          owners.stream()
+              .filter(owner ->
+                  onEdges ? owner.edge() != null : owner.vertex().label() == cover.carrier())
+              .toList();
+      if (!covered.isEmpty()) {
+        claims.addAll(new ClaimRows(cover).currentClaims(graph, covered));
+      }
+    }
+    return claims;
+  }
+
+  private List<EntryTable.Claim> currentClaims(Graph graph, List<EntryTable.Owner> owners) {
     VertexColumn vertices =
         VertexColumn.of(
             owners.stream().map(EntryTable.Owner::vertex).distinct().toArray(VertexId[]::new));

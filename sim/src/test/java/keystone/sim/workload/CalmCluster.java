@@ -17,6 +17,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.User;
+import keystone.model.io.Level;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
 import keystone.proxy.core.ProxyLoop;
@@ -29,11 +30,13 @@ import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
+import keystone.sim.fault.Fault;
 import keystone.simkit.SimNetwork.Uplink;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Message;
+import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
@@ -90,8 +93,11 @@ final class CalmCluster {
   }
 
   CalmCluster(long seed, int nodes, int partitions, NodeSettings settings) {
+    this(seed, new Scenario(nodes, 0, partitions, 2, false, List.of()), settings);
+  }
+
+  private CalmCluster(long seed, Scenario scenario, NodeSettings settings) {
     simulation = new Simulation(seed);
-    Scenario scenario = new Scenario(nodes, 0, partitions, 2, false, List.of());
     cluster = new SimCluster(simulation, scenario, settings, observer, this::proxyStarted);
     simulation
         .network()
@@ -119,6 +125,12 @@ final class CalmCluster {
     members = cluster.directoryAddresses();
     cluster.machines().forEach(Machine::start);
     simulation.runUntil(() -> cluster.isFullyReplicated() && databases.size() == 2, LIMIT);
+  }
+
+  /** One at the format level before the newest. */
+  static CalmCluster beforeUpgrade(int partitions) {
+    return new CalmCluster(
+        1, new Scenario(3, 0, partitions, 2, false, List.of(Fault.UPGRADE)), NodeSettings.tiny());
   }
 
   /** Starts some work in a transaction of a proxy. */
@@ -202,6 +214,17 @@ final class CalmCluster {
 
   void setClockError(int proxy, Duration error) {
     processes.get(proxy).setClockError(error.toMillis());
+  }
+
+  /** Restarts every process with the new build, and raises the level. */
+  void finalizeUpgrade() {
+    processes.clear();
+    databases.clear();
+    cluster.machines().forEach(machine -> machine.restartAs(SimCluster.NEW_BUILD));
+    runUntil(() -> {
+      cluster.orderIfIdle(new AdminCommand.Finalize(Level.NEWEST));
+      return observer.image().level() == Level.NEWEST && databases.size() == 2;
+    });
   }
 
   void killProxy(int proxy) {

@@ -502,6 +502,39 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** Changes nothing, and has its {@link ChangeCatalog} refused unless it holds. From level 2. */
+  sealed interface Requirement extends SessionCommand {
+    boolean holdsIn(Catalog catalog);
+  }
+
+  /** The index is still the one that a transaction saw, and no namesake. */
+  record RequireIndex(int id) implements Requirement {
+    @Override
+    public boolean holdsIn(Catalog catalog) {
+      return catalog.index(id) != null;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(86);
+      out.writeVarInt(id);
+    }
+  }
+
+  /** The fence behind which a type's times were judged has not gone with its session. */
+  record RequireFence(long session) implements Requirement {
+    @Override
+    public boolean holdsIn(Catalog catalog) {
+      return catalog.fences().stream().anyMatch(fence -> fence.session() == session);
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(87);
+      out.writeVarLong(session);
+    }
+  }
+
   /** Stands in for a command whose caller has given up, since commands are numbered by position. */
   record Skip() implements SessionCommand {
     @Override
@@ -635,6 +668,8 @@ public sealed interface SessionCommand {
           new ReplaceUser(
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeCatalog.read(in);
+      case 86 -> new RequireIndex(in.readVarInt());
+      case 87 -> new RequireFence(in.readVarLong());
       case 125 -> new SetFeed(in.readEnum(Feed.Mode.values()));
       case 20 -> new Withdraw();
       case 24, 29 -> new CloseVertices(in.readLong(), CatalogLock.readDigests(in), kind == 29);

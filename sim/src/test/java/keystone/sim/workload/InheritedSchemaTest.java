@@ -1,0 +1,95 @@
+package keystone.sim.workload;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.CatalogLock;
+import keystone.model.catalog.Slices;
+import keystone.model.catalog.Unique;
+import keystone.sim.cluster.SimCluster;
+import keystone.wire.directory.Listing;
+import keystone.wire.directory.SessionCommand;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a write left out when it passed a fence is mended after the upgrade, unasked (U11). */
+final class InheritedSchemaTest {
+  private static final String CHECK = "CALL keystone.checkConstraint('mail')";
+
+  private final CalmCluster cluster = CalmCluster.beforeUpgrade(4);
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS UNIQUE");
+    cluster.run(0, "UNWIND range(1, 9) AS id CREATE (:Person {id: id, mail: id})");
+    cluster.run(0, "CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE");
+  }
+
+  @Test
+  void entriesAreMendedBeforeTheUpgradeIsFinalAndOnceMoreAfterIt() {
+    setMailWithoutEntry(1, 10);
+    setMailWithoutEntry(2, 1);
+    assertThat(cluster.run(0, CHECK)).isEqualTo("[9, 9, 2, 2]");
+    cluster.runUntil(() -> mail().slices().marks().contains(Slices.REFERRED));
+    assertThat(cluster.run(0, CHECK)).isEqualTo("[9, 9, 0, 0]");
+
+    setMailWithoutEntry(3, 30);
+    cluster.finalizeUpgrade();
+    cluster.runUntil(() -> !mail().needsCheck());
+    assertThat(
+            cluster.run(
+                0,
+                "UNWIND [1, 2, 10, 30] AS mail MATCH (p:Person {mail: mail}) RETURN p.id ORDER BY mail"))
+        .isEqualTo("[2][1][3]");
+
+    cluster.run(0, "CREATE CONSTRAINT fresh FOR (p:Person) REQUIRE p.phone IS UNIQUE");
+    assertThat(cluster.catalog().uniques()).hasSize(2).noneMatch(Unique::needsCheck);
+  }
+
+  @Test
+  void aDuplicateKeepsTheCheckOpenAndTheConstraintInForceUntilItIsDeleted() {
+    setMailWithoutEntry(10, 1);
+    cluster.finalizeUpgrade();
+    cluster.runUntil(() -> String.valueOf(cluster.latestTick).contains("breaks it (nodes: 1)"));
+    assertThat(mail().needsCheck()).isTrue();
+    // This also deletes the entry that the other one owns.
+    cluster.run(0, "MATCH (p:Person {id: 10}) DELETE p");
+    cluster.runUntil(() -> !mail().needsCheck());
+    assertThat(cluster.run(0, CHECK)).isEqualTo("[9, 9, 0, 0]");
+  }
+
+  @Test
+  void aProxyThatStartsDuringTheUpgradeHasAllFiltersAndLocatorsMadeAgain() {
+    cluster.run(0, "CREATE INDEX flags FOR (p:Person) ON (p.flag)");
+    cluster.run(0, "CALL db.awaitIndexes()");
+    cluster.setCommonValue("flags", false);
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.cluster.proxies().getLast().restartAs(SimCluster.NEW_BUILD);
+    Listing all = Listing.unlisted(cluster.catalog().indexes().getFirst().id());
+    List<SessionCommand> renewals =
+        List.of(new SessionCommand.ListOutliers(all), new SessionCommand.ListValues(all));
+    cluster.runUntil(
+        () -> requireNonNull(cluster.latestTick).work().commands().containsAll(renewals));
+  }
+
+  private Unique mail() {
+    return requireNonNull(cluster.catalog().unique("mail"));
+  }
+
+  private void setMailWithoutEntry(long id, long mail) {
+    VertexId person = VertexId.of(mail().label(), id);
+    PropertyMap row = PropertyMap.EMPTY.with(mail().properties().getFirst(), mail);
+    cluster.administer(administration ->
+        administration.transact(
+            CatalogLock.NO_TICKET,
+            graph -> {
+              graph.writes().putVertex(person, row);
+              return true;
+            },
+            _ -> {}));
+  }
+}
