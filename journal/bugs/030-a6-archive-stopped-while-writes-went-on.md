@@ -21,6 +21,9 @@ failed links needs a timer to forget them, and a shard's failure does not say wh
 own" after any failure would have decayed into one upload a second for each node. A writer that changes on failure, and otherwise stays,
 needs neither a timer nor a message.
 
+**Afterwards,** on real processes: under each of four cuts the last epoch was under a second old after 12 s, and the restore had 11,540 of
+11,680 vertices, where 9,840 were due. At 180 flushes a second an epoch began every 2 to 5 s. Ten feed queries took 3 to 6 s, and one 16 s.
+
 **Cost.** The epoch that meets a cut takes up to two timeouts of 2 s more, and one upload for each node of the shard. With several cuts that
 leave no node which reaches all of a shard's sources, every epoch does.
 

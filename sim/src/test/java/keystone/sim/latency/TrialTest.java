@@ -3,6 +3,8 @@ package keystone.sim.latency;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,8 +12,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Bounds on the latency of writes beside a slow node. The clock is simulated, so they are exact.
  */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
 final class TrialTest {
-  private static final Trial.Plan PLAN = new Trial.Plan(1, 24, 96, 500, 4);
+  @Parameter long seed;
 
   @ParameterizedTest
   @EnumSource(
@@ -26,7 +30,7 @@ final class TrialTest {
         "PROXY_CUT"
       })
   void writesGoRoundIt(Trouble trouble) {
-    Trial.Result result = Trial.of(PLAN, trouble);
+    Trial.Result result = Trial.of(plan(seed), trouble);
 
     assertThat(result.troubled().failures() + result.after().failures()).isZero();
     assertThat(result.troubled().worstSecondMillis()).isLessThan(100);
@@ -38,22 +42,20 @@ final class TrialTest {
 
   /** Two losses in a row can cost a few writes over 100 ms, so one second may miss that bound. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void noWriteFailsBesideALossyNode(long seed) {
-    Trial.Plan plan =
-        new Trial.Plan(seed, PLAN.nodes(), PLAN.partitions(), PLAN.writesASecond(), PLAN.seconds());
-    Trial.Result result = Trial.of(plan, Trouble.LOSSY);
+  @ValueSource(longs = {0, 3})
+  void noWriteFailsBesideALossyNode(long seedsFurther) {
+    Trial.Result result = Trial.of(plan(seed + seedsFurther), Trouble.LOSSY);
 
     assertThat(result.troubled().failures() + result.after().failures()).isZero();
     assertThat(result.troubled().worstSecondMillis()).isLessThan(250);
     assertThat(result.after().worstSecondMillis()).isLessThan(50);
-    assertThat(result.mostBenched()).isLessThanOrEqualTo(PLAN.nodes() / 8);
+    assertThat(result.mostBenched()).isLessThanOrEqualTo(plan(seed).nodes() / 8);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"TWO_STUTTER", "TWO_PAUSE"})
   void twoOfEightAreGoneRoundWithinTwoSeconds(Trouble trouble) {
-    Trial.Result result = Trial.of(new Trial.Plan(2, 8, 512, 500, 4), trouble);
+    Trial.Result result = Trial.of(new Trial.Plan(seed + 1, 8, 512, 500, 4), trouble);
 
     assertThat(result.troubled().failures() + result.after().failures()).isZero();
     assertThat(result.troubled().p99MillisFrom(2)).isLessThan(50);
@@ -63,7 +65,7 @@ final class TrialTest {
   @ParameterizedTest
   @EnumSource(names = {"LEADER_LATE", "LEADER_PAUSE", "LEADER_RESTART"})
   void noWriteFailsWhileALeaderIsReplacedAndReturns(Trouble trouble) {
-    Trial.Result result = Trial.of(new Trial.Plan(1, 4, 16, 300, 8), trouble);
+    Trial.Result result = Trial.of(new Trial.Plan(seed, 4, 16, 300, 8), trouble);
 
     assertThat(result.troubled().failures() + result.after().failures()).isZero();
     // A leader is spared for the first ten seconds of its process.
@@ -73,12 +75,16 @@ final class TrialTest {
 
   @Test
   void withNoFaultNobodyIsBenched() {
-    assertThat(Trial.of(PLAN, Trouble.NONE).mostBenched()).isZero();
+    assertThat(Trial.of(plan(seed), Trouble.NONE).mostBenched()).isZero();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"ALL_LATE", "ALL_DISKS_SLOW"})
   void whenAllAreSlowNobodyStaysBenched(Trouble trouble) {
-    assertThat(Trial.of(PLAN, trouble).benchedAtEnd()).isEmpty();
+    assertThat(Trial.of(plan(seed), trouble).benchedAtEnd()).isEmpty();
+  }
+
+  private static Trial.Plan plan(long seed) {
+    return new Trial.Plan(seed, 24, 96, 500, 4);
   }
 }

@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import keystone.sim.latency.Trouble;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every machine stalls now and then (P10c). The clock is simulated, so the bounds are exact. */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3})
 final class NoisyRunTest {
+  @Parameter long seed;
+
   @Test
   void healthyNodesStay() {
-    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(1, 48, 5, 20, false), Trouble.NONE);
+    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(seed, 48, 5, 20, false), Trouble.NONE);
 
     assertThat(result.counts().get("benchings")).isLessThanOrEqualTo(6);
     assertThat(result.counts().get("moves")).isZero();
@@ -20,7 +27,7 @@ final class NoisyRunTest {
 
   @Test
   void nodesThatAreStarvedForASecondStay() {
-    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(1, 48, 15, 10, true), Trouble.NONE);
+    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(seed, 48, 15, 10, true), Trouble.NONE);
 
     assertThat(result.counts().get("benchings")).isLessThanOrEqualTo(2);
     assertThat(result.traversals().failures() + result.writes().failures()).isZero();
@@ -29,7 +36,7 @@ final class NoisyRunTest {
   @ParameterizedTest
   @EnumSource(names = {"PAUSE", "STUTTER", "LEADER_PAUSE"})
   void aFaultStandsOutFromTheNoiseAndMovesNothing(Trouble trouble) {
-    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(1, 12, 25, 3, false), trouble);
+    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(seed, 12, 25, 3, false), trouble);
 
     assertThat(result.traversals().failures() + result.writes().failures()).isZero();
     assertThat(result.traversals().worstSecondMillis()).isLessThan(100);

@@ -43,9 +43,9 @@ final class Round {
   private final List<List<String>> undo = new ArrayList<>();
   private final Map<Member, Instant> stopping = new HashMap<>();
   private final SlowFaults slowFaults;
+  private final Set<Set<String>> cutLinks = new HashSet<>();
   private Status status;
   private boolean blobsTroubled;
-  private boolean directoryCut;
   private boolean drained;
   private boolean grow;
 
@@ -114,7 +114,7 @@ final class Round {
             from.role().equals("directory") ? any(status.members("directory")) : oftenTheLeader();
         if (runs(from) && runs(to)) {
           slowFaults.cut(from, to);
-          directoryCut |= from.role().equals("directory") && !from.equals(to);
+          cutLinks.add(Set.copyOf(List.of(from.name(), to.name())));
         }
       }
     }
@@ -146,7 +146,7 @@ final class Round {
       awaitEnd(member);
     }
     slowFaults.end();
-    directoryCut = false;
+    cutLinks.clear();
     return cluster.run("up", "--storage=" + storageNodes);
   }
 
@@ -161,7 +161,7 @@ final class Round {
 
   private void awaitEnd(Member member) throws IOException, InterruptedException {
     Instant deadline = requireNonNull(stopping.remove(member)).plus(TIME_TO_STOP);
-    while (alive(member) && !holdsTheQuorum(member) && Instant.now().isBefore(deadline)) {
+    while (alive(member) && Instant.now().isBefore(deadline)) {
       Thread.sleep(20);
     }
     boolean ended = !alive(member);
@@ -176,10 +176,14 @@ final class Round {
 
   /** Such a member of the directory is meant to stay, until its supervisor kills it. */
   private boolean holdsTheQuorum(Member member) {
+    List<Member> directory = status.members("directory");
     return member.role().equals("directory")
-        && (directoryCut
-            || status.members("directory").stream()
-                .anyMatch(other -> !other.equals(member) && !alive(other)));
+        && new StoppingRule(
+                directory.size(),
+                directory.stream().filter(each -> alive(each)).map(Member::name).toList(),
+                stopping.keySet().stream().map(Member::name).toList(),
+                cutLinks)
+            .letsStay(member.name());
   }
 
   /** Its first restart also wakes and starts whatever the round has paused or killed. */

@@ -22,10 +22,14 @@ final class RoundTest {
   @Test
   void aMemberThatStaysForTheQuorumIsKilledWithoutBlame() throws Exception {
     Process staying = new ProcessBuilder("sh", "-c", "trap '' TERM; echo; exec cat").start();
+    Process third = new ProcessBuilder("cat").start();
     List<Event> events = new ArrayList<>();
     try (Recorder recorder = new Recorder(home.resolve("record"), events::add)) {
       assertThat(staying.getInputStream().read()).isEqualTo('\n');
-      LocalCluster cluster = clusterOf(List.of(member("down", 0), member("up", staying.pid())));
+      LocalCluster cluster =
+          clusterOf(
+              List.of(
+                  member("down", 0), member("up", staying.pid()), member("third", third.pid())));
       Status status = cluster.status();
 
       Round round =
@@ -38,6 +42,7 @@ final class RoundTest {
           .noneMatch(event -> event instanceof Event.Observation seen && !seen.kept());
     } finally {
       staying.destroyForcibly();
+      third.destroyForcibly();
     }
   }
 
