@@ -11,6 +11,7 @@ import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes the archive of the newest version in {@link StoredFiles}, which must not exist yet. It is
@@ -19,28 +20,32 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 final class StoredClusterMaker {
   @Test
-  void make() throws IOException, InterruptedException {
+  void make(@TempDir Path scratch) throws IOException, InterruptedException {
     StoredFiles version = List.of(StoredFiles.values()).getLast();
     assertThat(version.archive()).as("a released archive never changes").doesNotExist();
     try (TestCluster cluster =
             TestCluster.start(StoredFiles.PARTITIONS, "--memory", "64m", "--disk-cache", 0);
         StoredGraph graph = new StoredGraph(cluster, version)) {
       Path folder = cluster.folder();
+      StoredSearches.importCustomers(cluster, scratch);
       graph.writeSchema();
       StoredFeatures features = new StoredFeatures(graph, version);
       features.write();
+      StoredSearches searches = new StoredSearches(graph);
+      searches.write();
       for (int round = 1; round <= StoredFiles.ROUNDS_IN_SEGMENTS; round++) {
         graph.writeRound(round);
         // A backup flushes every partition.
         cluster.run("backup", "--to", folder.resolve("backups"), "--keep", 1).succeeded();
       }
+      searches.indexKeys();
+      cluster.run("backup", "--to", folder.resolve("backups"), "--keep", 1).succeeded();
       while (files(folder).stream().filter(name -> name.endsWith("/state")).count() < 3) {
         Thread.sleep(100);
       }
       graph.writeRound(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
       graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
       List<ProcessHandle> processes = cluster.processes(_ -> true);
-      features.beginStagedDelete();
       TestCluster.kill(processes);
 
       assertThat(String.join(" ", files(folder))).contains(".seg", ".idx", "/wal-", "/log-");

@@ -23,7 +23,9 @@ final class StoredClusterTest {
     try (TestCluster cluster = TestCluster.reopen(version::unpack);
         StoredGraph graph = new StoredGraph(cluster, version)) {
       int rounds = StoredFiles.ROUNDS_IN_SEGMENTS + 1;
+      graph.assertRepaired();
       graph.assertWhole(rounds);
+
       assertThatThrownBy(() -> graph.writeSample(rounds))
           .hasMessageContaining("already been applied");
       graph.writeSample(rounds + 1);
@@ -76,6 +78,7 @@ final class StoredClusterTest {
     try (TestCluster cluster = TestCluster.start(StoredFiles.PARTITIONS);
         StoredGraph graph = new StoredGraph(cluster, version)) {
       cluster.run("restore", "--from", stored.resolve("backups")).succeeded();
+      graph.assertRepaired();
       graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS);
       assertThatThrownBy(() -> graph.writeSample(1)).hasMessageContaining("already been applied");
     }

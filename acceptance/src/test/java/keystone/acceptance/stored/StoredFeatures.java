@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.neo4j.driver.Value;
 
@@ -13,11 +12,10 @@ import org.neo4j.driver.Value;
  * What stored clusters hold beside {@link StoredGraph} from version 2 of the formats on: a unique
  * constraint, second labels, cutoffs, a team, and a staged delete that was under way. Version 3
  * adds a key's declared type, a key that was used again, the secret of hashed ids, and whole floats
- * that expire.
+ * that expire. Later ones have no staged delete, whose logs take 4 MB.
  */
 record StoredFeatures(StoredGraph graph, StoredFiles version) {
   static final int PEOPLE = 200;
-  private static final int VISITS_EACH = 550;
   private static final String VISITS = "MATCH (:Person)-[v:VISITED]->() RETURN count(v)";
 
   void write() {
@@ -41,20 +39,6 @@ record StoredFeatures(StoredGraph graph, StoredFiles version) {
         CREATE (p)-[:LOGIN {name: login[0], at: login[1]}]->(p)
         """);
     run("CALL keystone.setRetention('LOGIN', 'at', duration({days: 365}))");
-  }
-
-  /** Returns once some edges of a supernode have gone, for the caller to kill the cluster. */
-  void beginStagedDelete() {
-    run("CREATE (:Shop {id: 1})");
-    for (int batch = 0; batch < VISITS_EACH / 50; batch++) {
-      run("MATCH (s:Shop), (p:Person) UNWIND range(1, 50) AS i CREATE (p)-[:VISITED]->(s)");
-    }
-    CompletableFuture<?> delete =
-        CompletableFuture.runAsync(() -> run("MATCH (s:Shop {id: 1}) DETACH DELETE s"));
-    while (count("MATCH (:Shop {id: 1})<-[v]-() RETURN count(v)") == PEOPLE * VISITS_EACH) {
-      assertThat(delete).isNotDone();
-    }
-    assertThat(delete).isNotDone();
   }
 
   /** Waits for the staged delete, if there is one, to end. */

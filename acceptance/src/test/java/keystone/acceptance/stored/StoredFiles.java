@@ -18,7 +18,8 @@ import keystone.acceptance.TestCluster;
 enum StoredFiles {
   VERSION_1("stored-cluster.tar.gz"),
   VERSION_2("stored-cluster-2.tar.gz"),
-  VERSION_3("stored-cluster-3.tar.gz");
+  VERSION_3("stored-cluster-3.tar.gz"),
+  VERSION_4("stored-cluster-4.tar.gz");
 
   static final int PARTITIONS = 4;
 

@@ -10,6 +10,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keystone.acceptance.TestCluster;
 import org.neo4j.driver.AuthTokens;
 import org.neo4j.driver.Driver;
@@ -111,6 +112,12 @@ final class StoredGraph implements AutoCloseable {
       constraints = List.of("account_key", "emails", "person_key", "sample_key", "shop_key");
       timedTypes = List.of("LOGIN", "ORDERED", "PAID");
     }
+    if (version.isAtLeast(StoredFiles.VERSION_4)) {
+      new StoredSearches(this).assertWhole();
+      vertices += StoredSearches.CUSTOMERS;
+      constraints =
+          Stream.concat(constraints.stream(), Stream.of("customer_key")).sorted().toList();
+    }
     assertThat(ask("MATCH (n) RETURN count(n)", 0)).isEqualTo(list(vertices));
     assertThat(ask("MATCH (d:Draft) RETURN d.round", 0)).isEqualTo(list(rounds));
     assertThat(ask("SHOW CONSTRAINTS YIELD name RETURN name ORDER BY name", 0))
@@ -124,6 +131,13 @@ final class StoredGraph implements AutoCloseable {
     for (int round = 1; round <= rounds; round++) {
       assertPayments(round, round == rounds);
       assertSample(round);
+    }
+  }
+
+  /** Checks what the release that stored it got wrong. */
+  void assertRepaired() {
+    if (version.isAtLeast(StoredFiles.VERSION_4)) {
+      new StoredSearches(this).assertKeysAreFound();
     }
   }
 
