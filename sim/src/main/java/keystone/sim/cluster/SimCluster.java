@@ -46,6 +46,7 @@ import keystone.simkit.Simulation;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.read.ReadLimits;
+import keystone.store.segment.CopyLimits;
 import keystone.store.segment.SegmentLimits;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -372,13 +373,14 @@ public final class SimCluster {
   }
 
   /**
-   * Limits so small that a few edges make long lists, chunked replies, evictions and merges of many
-   * jobs.
+   * Limits so small that a few edges make long lists, column copies, chunked replies, evictions and
+   * merges of many jobs.
    */
   private StoreSettings storeSettings() {
     return new StoreSettings(
             scenario.cold() ? 4 << 10 : 64 << 20,
             new SegmentLimits(128, 4, 6, 256, 2)
+                .withCopies(new CopyLimits(0, 8 << 10, scenario.partitions() % 2 == 0 ? 8 : 0.5))
                 .withJobBytes(scenario.partitions() % 3 == 0 ? 1 << 20 : 512),
             new ReadLimits(16, 256, 4 << 10))
         .withEraseWithin(

@@ -12,6 +12,10 @@ enum Index {
   TIP_ORDER("()-[e:TIPPED]-() ON (e.op)"),
   GUEST_NAMES(IndexKind.TEXT, "(n:Guest) ON (n.id)"),
   MEMOS(IndexKind.FULLTEXT, "(n:Account|Member) ON EACH [n.memo, n.id]"),
+  MEMBER_NAMES(IndexKind.TEXT, "(n:Member) ON (n.id)"),
+  MEMO_TEXTS(IndexKind.TEXT, "(n:Account) ON (n.memo)"),
+  MARK_PLACES(IndexKind.POINT, "(n:Account) ON (n.at)"),
+  TOUCH_MEMOS(IndexKind.TEXT, "()-[e:PAID]-() ON (e.memo)"),
   TOUCH_PLACES(IndexKind.POINT, "()-[e:PAID]-() ON (e.at)");
 
   /** Ends once every index is ready. */

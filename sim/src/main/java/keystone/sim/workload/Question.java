@@ -54,6 +54,11 @@ public enum Question {
   TOUCHED(
       "MATCH (a)-[e:PAID]->(b) WHERE e.touches IN [1, 2] RETURN type(e), a.id, b.id, e.op, e.touches"),
   GUESTS_WITH_H("MATCH (g:Guest) WHERE g.id CONTAINS 'h' RETURN g.id, g.op"),
+  MEMBERS_WITH_H("MATCH (m:Member) WHERE m.id CONTAINS 'h' RETURN m.id"),
+  ODD_MEMOS("MATCH (a:Account) WHERE a.memo ENDS WITH 'odd' RETURN a.id"),
+  ODD_PLACES("MATCH (a:Account) WHERE point.distance(a.at, point({x: 1, y: 0})) < 0.5 RETURN a.id"),
+  TOUCHED_MEMOS(
+      "MATCH (a)-[e:PAID]->(b) WHERE e.memo CONTAINS 'ouch' RETURN type(e), a.id, b.id, e.op, e.touches"),
   ODD_OR_BIRCH(
       "CALL db.index.fulltext.queryNodes('MEMOS', '\"mark odd\" OR burch~1') YIELD node RETURN node.id"),
   TOUCHED_NEARBY(
@@ -134,6 +139,10 @@ public enum Question {
               graph.guestsBornBy.entrySet().stream()
                   .filter(g -> g.getKey().contains("h"))
                   .map(g -> List.of(g.getKey(), g.getValue()));
+          case MEMBERS_WITH_H ->
+              graph.members.stream().filter(id -> id.toString().contains("h")).map(List::of);
+          case ODD_MEMOS, ODD_PLACES -> accounts(graph, a -> a.mark() % 2 == 1);
+          case TOUCHED_MEMOS -> graph.edges(edge -> edge.touches() > 0).stream().map(Question::row);
           case ODD_OR_BIRCH ->
               Stream.concat(
                       graph.accounts.keySet().stream()

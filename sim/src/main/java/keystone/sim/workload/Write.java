@@ -71,13 +71,13 @@ public record Write(
             + RECORDED
             + " RETURN saw"),
     MARK(
-        "MATCH (a:Account {id: $a}) SET a.mark = $op, a.memo = 'Mark ' + ['even', 'odd'][$op % 2]"
+        "MATCH (a:Account {id: $a}) SET a.mark = $op, a.memo = 'Mark ' + ['even', 'odd'][$op % 2], a.at = point({x: $op % 2, y: 0})"
             + RECORDED),
     FLAG(
         "MATCH (a:Account {id: $a}) SET a.flag = [false, false, true, null][$amount % 4]"
             + RECORDED),
     TOUCH(
-        "MATCH (:Account {id: $a})-[e:PAID {op: $amount}]->() SET e.touches = e.touches + 1, e.at = point({x: e.op % 2, y: 0})"
+        "MATCH (:Account {id: $a})-[e:PAID {op: $amount}]->() SET e.touches = e.touches + 1, e.at = point({x: e.op % 2, y: 0}), e.memo = 'touched'"
             + RECORDED),
     UNPAY("MATCH (:Account {id: $b})<-[e:PAID {op: $amount}]-() DELETE e" + RECORDED),
     ARRIVE(

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.io.ByteReader;
+import keystone.model.read.Filter;
 import keystone.runtime.Fiber;
 import keystone.store.column.Chunk;
 import keystone.store.segment.ColumnCopies;
@@ -40,7 +41,10 @@ final class ColumnReader {
     }
   }
 
-  /** Fetches the keys and those of the properties that the label has, if it has any. */
+  /**
+   * Fetches those of the properties that the label has, and the keys if they are among them or have
+   * a value.
+   */
   ColumnReader(SegmentCursor source, ColumnCopies.Label label, IntSet properties) {
     label
         .values()
@@ -49,7 +53,8 @@ final class ColumnReader {
             values.put((int) property, new Column(source.pages(pages)));
           }
         });
-    keys = new Column(source.pages(values.isEmpty() ? List.of() : label.keys()));
+    boolean needsKeys = properties.contains(Filter.KEY) || !values.isEmpty();
+    keys = new Column(source.pages(needsKeys ? label.keys() : List.of()));
   }
 
   boolean next() {

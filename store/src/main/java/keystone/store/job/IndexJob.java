@@ -71,6 +71,6 @@ public final class IndexJob {
         return true;
       }
     }
-    return !spare.isEmpty();
+    return !spare.isEmpty() || !ref.indexFiles().stream().allMatch(ref::isWhole);
   }
 }

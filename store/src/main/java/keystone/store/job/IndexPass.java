@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.model.Direction;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.read.Filter;
+import keystone.model.search.Search;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.index.EntryWriter;
 import keystone.store.index.IndexWriter;
+import keystone.store.manifest.KeyTermFiles;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.page.BlobSink;
@@ -39,12 +43,14 @@ final class IndexPass implements SegmentWriter.Listener {
   private static final int MAX_PROPERTIES_PER_INDEX = 64;
 
   private final JobContext context;
+  private final Catalog catalog;
   private final Int2ObjectMap<Subject> labels = new Int2ObjectOpenHashMap<>(0);
   private final Int2ObjectMap<Subject> outgoingTags = new Int2ObjectOpenHashMap<>(0);
   private final List<Build> builds = new ArrayList<>();
   private final boolean mustAdvance;
   private @Nullable Build protectedBuild;
   private long inlineRoomBytes;
+  private boolean keysNeedNames;
 
   /** A label or an edge type, and what the pass has seen of it. */
   private static final class Subject {
@@ -53,7 +59,11 @@ final class IndexPass implements SegmentWriter.Listener {
     /** Those that may find an entry in a row without their first property. */
     final List<Build> ofTerms = new ArrayList<>(0);
 
+    /**
+     * The properties that its indexes read, and {@link Filter#KEY} if one takes terms from keys.
+     */
     final IntSet indexed = new IntOpenHashSet();
+
     final IntSet found = new IntOpenHashSet();
     boolean foundAll = true;
     int indexes;
@@ -66,8 +76,14 @@ final class IndexPass implements SegmentWriter.Listener {
    * @param inlineRoomBytes so much of their files may go in the segment's reference
    * @param mustAdvance whether the first that finds an entry is built whatever memory it takes
    */
-  IndexPass(JobContext context, List<Index> indexes, long inlineRoomBytes, boolean mustAdvance) {
+  IndexPass(
+      JobContext context,
+      Catalog catalog,
+      List<Index> indexes,
+      long inlineRoomBytes,
+      boolean mustAdvance) {
     this.context = context;
+    this.catalog = catalog;
     this.inlineRoomBytes = inlineRoomBytes;
     this.mustAdvance = mustAdvance;
     for (Index index : indexes) {
@@ -79,6 +95,9 @@ final class IndexPass implements SegmentWriter.Listener {
       builds.add(new Build(index, subject));
       subject.indexes++;
       subject.indexed.addAll(index.properties());
+      if (builds.getLast().readsKeys) {
+        subject.indexed.add(Filter.KEY);
+      }
       List<Build> fedAlike =
           index.type().hasTerms()
               ? subject.ofTerms
@@ -154,6 +173,7 @@ final class IndexPass implements SegmentWriter.Listener {
 
   /** Uploads the files, and gives the segment with them. It must have its subjects. */
   SegmentRef finish(SegmentRef before) {
+    keysNeedNames = KeyTermFiles.needNames(before);
     SegmentRef ref = before;
     for (Build build : builds) {
       Subject subject = build.subject;
@@ -183,18 +203,13 @@ final class IndexPass implements SegmentWriter.Listener {
     return tag == ListTag.ROW ? labels.get(label) : outgoingTags.get(tag);
   }
 
-  private boolean claimInlineRoom(long bytes) {
-    boolean fits = bytes <= inlineRoomBytes;
-    inlineRoomBytes -= fits ? bytes : 0;
-    return fits;
-  }
-
   private record Output(BlobSink sink, InlineSink small, EntryWriter entries) {}
 
   /** One index's file, which takes nothing until it has an entry. */
   private final class Build {
     final Index index;
     final Subject subject;
+    final boolean readsKeys;
     @Nullable Output output;
     boolean isLeft;
     long memoryBytes;
@@ -202,6 +217,9 @@ final class IndexPass implements SegmentWriter.Listener {
     Build(Index index, Subject subject) {
       this.index = index;
       this.subject = subject;
+      readsKeys =
+          index.type().hasTerms()
+              && Search.storedProperties(index, index.labelOrType(), catalog).contains(Filter.KEY);
     }
 
     /** Returns false if it is left for another pass, or the node has no room for its file. */
@@ -209,14 +227,14 @@ final class IndexPass implements SegmentWriter.Listener {
       if (output == null && !isLeft) {
         isLeft = !context.claimIndexFile();
         if (!isLeft) {
-          BlobSink sink = context.newSink(".idx");
-          InlineSink small = new InlineSink(sink, IndexPass.this::claimInlineRoom);
+          BlobSink sink = context.newSink(readsKeys ? KeyTermFiles.SUFFIX : ".idx");
+          InlineSink small = new InlineSink(sink, this::claimInlineRoom);
           output =
               new Output(
                   sink,
                   small,
                   index.type().hasTerms()
-                      ? new TermFileWriter(index, context.catalog, small, context.limits)
+                      ? new TermFileWriter(index, catalog, small, context.limits)
                       : new IndexWriter(index, small, context.limits));
           protectedBuild = mustAdvance && protectedBuild == null ? this : protectedBuild;
         }
@@ -247,6 +265,12 @@ final class IndexPass implements SegmentWriter.Listener {
       output = null;
       hold(0);
       return file;
+    }
+
+    private boolean claimInlineRoom(long bytes) {
+      boolean fits = bytes <= inlineRoomBytes && !(readsKeys && keysNeedNames);
+      inlineRoomBytes -= fits ? bytes : 0;
+      return fits;
     }
 
     private boolean hold(long bytes) {

@@ -138,7 +138,8 @@ public final class JobContext {
   Output newSegment(SegmentRef.Age age) {
     BlobSink sink = newSink(".seg");
     SegmentWriter writer = new SegmentWriter(sink, catalog, limits, age);
-    IndexPass indexes = new IndexPass(this, catalog.indexes(), limits.inlineIndexBytes(), false);
+    IndexPass indexes =
+        new IndexPass(this, catalog, catalog.indexes(), limits.inlineIndexBytes(), false);
     writer.tell(indexes);
     return new Output(sink, writer, indexes);
   }

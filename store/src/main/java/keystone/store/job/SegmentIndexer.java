@@ -41,7 +41,10 @@ final class SegmentIndexer {
     catalog.indexes().forEach(index -> wanted.add(index.id()));
     ref =
         ref.withIndexFiles(
-            ref.indexFiles().stream().filter(file -> wanted.contains(file.indexId())).toList());
+            ref.indexFiles().stream()
+                .filter(file -> wanted.contains(file.indexId()))
+                .filter(ref::isWhole)
+                .toList());
     if (ref.subjects() == null && !hasAllFiles(ref, catalog)) {
       ref = ref.with(ListSummaries.subjectsOf(footer().labels(), footer().summaries().tags()));
     }
@@ -51,7 +54,8 @@ final class SegmentIndexer {
       long inlineBytes =
           ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
       IndexPass pass =
-          new IndexPass(context, missing, context.limits.inlineIndexBytes() - inlineBytes, true);
+          new IndexPass(
+              context, catalog, missing, context.limits.inlineIndexBytes() - inlineBytes, true);
       SegmentCursor cursor = new SegmentCursor(segment, footer(), context.tiers);
       read(pass, cursor);
       context.fetched(cursor.fetchedBytes());

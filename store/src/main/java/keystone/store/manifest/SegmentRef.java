@@ -481,9 +481,15 @@ public record SegmentRef(
         span);
   }
 
+  /** Whether one of its files can be trusted. One that cannot is never read, and is built again. */
+  public boolean isWhole(IndexFile file) {
+    return !KeyTermFiles.mayLackKeys(this, file);
+  }
+
+  /** An index's file, if it has a whole one. */
   public @Nullable IndexFile indexFile(long indexId) {
     for (IndexFile file : indexFiles) {
-      if (file.indexId == indexId) {
+      if (file.indexId == indexId && isWhole(file)) {
         return file;
       }
     }

@@ -73,7 +73,11 @@ public final class TermSearch {
   /** Returns false if the segment has no file that serves. */
   boolean addSource(Layer layer, HashRange live, List<Source> sources) {
     IndexFile file =
-        layer.ref().indexFiles().stream().filter(this::isServedBy).findAny().orElse(null);
+        layer.ref().indexFiles().stream()
+            .filter(this::isServedBy)
+            .filter(layer.ref()::isWhole)
+            .findAny()
+            .orElse(null);
     IndexObject object = file == null ? null : layer.indexObject(file);
     if (object != null && fetches.footerOf(object) instanceof TermFile footer) {
       sources.add(new Source.Found(live, finder.find(footer, live, fetches.pages(object, true))));

@@ -17,8 +17,6 @@ import keystone.store.segment.ColumnCopies.Extent;
  * than the copies would be, or the segment is small. See journal/column-copies.md.
  */
 final class ColumnCopier {
-  private static final int RECORD_BYTES_PER_COPIED_BYTE = 8;
-
   private final PageWriter pages;
   private final SegmentLimits limits;
   private final ChunkEncoder encoder = new ChunkEncoder();
@@ -41,7 +39,7 @@ final class ColumnCopier {
 
   /** Says that the next vertex has a higher hash than the last, so that a stretch may end. */
   void between(long lastHash, long nextHash) {
-    if (memoryBytes > limits.bufferBytes() / 4) {
+    if (memoryBytes > limits.copies().stretchBytes()) {
       endStretch(lastHash);
       begin(nextHash);
     } else if (restUntilBytes > 0 && pages.sizeBytes() >= restUntilBytes) {
@@ -79,8 +77,8 @@ final class ColumnCopier {
   }
 
   private void endStretch(long lastHash) {
-    long earnedBytes = pages.sizeBytes() - Math.max(startBytes, limits.uncopiedBytes());
-    long roomBytes = earnedBytes / RECORD_BYTES_PER_COPIED_BYTE;
+    long earnedBytes = pages.sizeBytes() - Math.max(startBytes, limits.copies().uncopiedBytes());
+    long roomBytes = (long) ((double) earnedBytes * limits.copies().share());
     if (restUntilBytes == 0 && roomBytes > 0 && choose(roomBytes)) {
       ColumnCopies stretch =
           new ColumnCopies(firstHash, lastHash, new Int2ObjectLinkedOpenHashMap<>());

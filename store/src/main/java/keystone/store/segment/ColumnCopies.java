@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.Filter;
 import keystone.store.column.Chunk;
 
 /**
@@ -44,9 +45,12 @@ public record ColumnCopies(long firstHash, long lastHash, Int2ObjectMap<Label> l
    */
   public record Label(
       long rows, boolean listsAll, List<Extent> keys, Int2ObjectMap<List<Extent>> values) {
-    /** Whether the copies show every value of a property, or that there is none. */
+    /**
+     * Whether the copies show every value of a property or {@link Filter#KEY}, or that there is
+     * none.
+     */
     public boolean shows(int property) {
-      List<Extent> pages = values.get(property);
+      List<Extent> pages = property == Filter.KEY ? keys : values.get(property);
       return pages == null ? listsAll : !pages.isEmpty();
     }
 

@@ -25,6 +25,7 @@ public record SegmentLimits(
     int recordBytes,
     int groupChunks,
     long jobBytes,
+    CopyLimits copies,
     int level) {
   private static final long JOB_BYTES = 192 << 20;
 
@@ -48,17 +49,31 @@ public record SegmentLimits(
         recordBytes,
         groupChunks,
         JOB_BYTES,
+        // By default both are 4 MiB.
+        new CopyLimits(32L * recordBytes, 32L * chunkRows * groupChunks, 1 / 8.0),
         Levels.OF_THIS_BUILD.oldest());
   }
 
   public SegmentLimits at(ActiveLevel active) {
     return new SegmentLimits(
-        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, jobBytes, active.number());
+        blockBytes,
+        chunkRows,
+        inlineRows,
+        recordBytes,
+        groupChunks,
+        jobBytes,
+        copies,
+        active.number());
   }
 
   public SegmentLimits withJobBytes(long bytes) {
     return new SegmentLimits(
-        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, bytes, level);
+        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, bytes, copies, level);
+  }
+
+  public SegmentLimits withCopies(CopyLimits other) {
+    return new SegmentLimits(
+        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, jobBytes, other, level);
   }
 
   /** Whether the object may have the changes that a level brought. */
@@ -82,11 +97,6 @@ public record SegmentLimits(
    */
   public int inlineIndexBytes() {
     return blockBytes / 2;
-  }
-
-  /** A segment earns no {@link ColumnCopies} with its first 4 MiB, which a few requests fetch. */
-  long uncopiedBytes() {
-    return 32L * recordBytes;
   }
 
   public int groupRows() {

@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.Filter;
 import keystone.model.search.Postings;
 import keystone.model.search.Search;
 import keystone.store.column.Chunk;
@@ -98,7 +99,8 @@ public final class TermFileWriter implements EntryWriter {
     if (postings.rows() > 0) {
       endRun();
     }
-    if (runCount == 0) {
+    // Only a file with bytes can have the name that KeyTermFiles asks for.
+    if (runCount == 0 && !properties.contains(Filter.KEY)) {
       return SegmentRef.IndexFile.of(index, mark, properties, "", 0, 0);
     }
     ByteWriter footer = pages.startFooter();
