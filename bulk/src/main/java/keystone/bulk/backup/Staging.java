@@ -16,6 +16,7 @@ import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.runtime.ActiveLevel;
 import keystone.store.manifest.BucketLayout;
+import keystone.store.manifest.KeyTermFiles;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.history.Framed;
@@ -52,7 +53,10 @@ record Staging(BlobStore blobs, BucketLayout layout, Progress progress) {
         String name = object.getKey();
         String source = identity.apply(name);
         if (source != null) {
-          String newName = layout.stagingPrefix(partition, source) + object.getValue();
+          String newName =
+              layout.stagingPrefix(partition, source)
+                  + object.getValue()
+                  + KeyTermFiles.suffixOf(name);
           newNames.put(name, newName);
           objects.add(new Staged(name, object.getValue(), newName));
         }
