@@ -28,7 +28,6 @@ import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
-import keystone.store.scan.BestSoFar;
 import keystone.store.scan.IndexCutoff;
 import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
@@ -51,7 +50,7 @@ final class EdgeScanReader implements TargetReader {
   private final long anyOrderLimit;
   private final RowFilter filter;
   private final @Nullable ExpiryFilter expiry;
-  private final BestSoFar best;
+  private final CutoffPlanner steps;
   private final @Nullable TermSearch search;
   private final SourcePlanner planner;
   private final VertexColumn start = new VertexColumn(1);
@@ -69,7 +68,7 @@ final class EdgeScanReader implements TargetReader {
     boolean unknown;
   }
 
-  EdgeScanReader(ReadContext context, ReadSpec.EdgeScan spec) {
+  EdgeScanReader(ReadContext context, Shortcut shortcut, ReadSpec.EdgeScan spec) {
     this.context = context;
 
     this.spec = spec;
@@ -77,7 +76,6 @@ final class EdgeScanReader implements TargetReader {
     anyOrderLimit = spec.limit().enoughRows();
     filter = new RowFilter(spec.filters());
     expiry = ExpiryFilter.of(spec.expiries(), spec.type());
-    best = new BestSoFar(spec.limit(), spec.projection(), context.rows);
     search =
         TermSearch.among(
             spec.filters(),
@@ -89,6 +87,7 @@ final class EdgeScanReader implements TargetReader {
     int subject = spec.halves().direction() == Direction.OUT ? spec.type() : ReadSpec.ANY_LABEL;
     planner =
         new SourcePlanner(context.fetches, true, subject, spec.filters(), search, this::hasRows);
+    steps = new CutoffPlanner(context, shortcut, planner, spec);
     ReadSpec.Expand expand = ofOneVertex(spec.filters(), spec.limit(), spec.projection());
     expander = new ExpandReader(context, expand, ReadInput.of(start));
   }
@@ -108,16 +107,21 @@ final class EdgeScanReader implements TargetReader {
       Partition partition, PartitionView view, int target, @Nullable Position from) {
     ahead = null;
     int wantedBefore = context.fetches.wantedCount();
-    IndexCutoff cutoff =
-        best.cutoff((owner, entries, row, value) ->
-            stillHas(partition, view, owner.toId(), entries.bits(Chunk.ID_COLUMN, row), value));
+    CutoffPlanner.Step step =
+        steps.plan(
+            view,
+            target,
+            from,
+            (owner, entries, row, value) ->
+                stillHas(partition, view, owner.toId(), entries.bits(Chunk.ID_COLUMN, row), value));
     long fromHash = from == null ? 0 : from.hash();
-    SourcePlanner.Plan plan = planner.plan(view, fromHash, cutoff);
+    SourcePlanner.Plan plan = step.plan();
+    IndexCutoff cutoff = step.cutoff();
     if (context.fetches.wantedCount() > wantedBefore) {
       return null;
     }
-    range = plan.rangeFrom(fromHash, ScanReader.rowsPerStep(context, anyOrderLimit, from));
-    ahead = ScanReader.following(context, plan, range, anyOrderLimit, from);
+    range = plan.rangeFrom(fromHash, ScanReader.rowsPerStep(context, from));
+    ahead = ScanReader.following(context, plan, range, from);
     candidates.clear();
     plan.sources().forEach(source -> propose(source, cutoff));
     proposeChanged(partition, view, planner.sought(cutoff));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.read.Filter;
@@ -38,7 +39,14 @@ final class KeySeek {
   /** They are found again for each range of hashes. */
   private static final int MOST_KEYS = 1 << 16;
 
+  /** Each run of each segment gives as many keys as are asked for, and all are held at once. */
+  private static final int MOST_COLLECTED_KEYS = 4 * MOST_KEYS;
+
+  /** About one round trip's worth. A cold partition in which more fail is no place to seek. */
+  private static final int MOST_FAILED_TESTS = 256;
+
   private final ReadContext context;
+  private final Shortcut shortcut;
   private final Fetches fetches;
   private final int label;
   private final Limit limit;
@@ -51,15 +59,17 @@ final class KeySeek {
   private final NavigableSet<VertexId> best;
   private KeyRange range;
   private boolean hasGuessed;
+  private int tests;
 
-  KeySeek(ReadContext context, ReadSpec.Scan spec) {
+  KeySeek(ReadContext context, Shortcut shortcut, ReadSpec.Scan spec) {
     this.context = context;
+    this.shortcut = shortcut;
     fetches = context.fetches;
     label = spec.label();
     limit = spec.limit();
     ordered = limit.orderBy() == Filter.KEY && limit.rows() > 0 && limit.rows() <= MOST_KEYS;
     filtered = KeyRange.of(spec.filters());
-    range = filtered;
+    range = withinBound();
     order = limit.descending() ? VertexId.BY_KEY.reversed() : VertexId.BY_KEY;
     best = new TreeSet<>(order);
   }
@@ -77,24 +87,39 @@ final class KeySeek {
   /**
    * Null if the partition is better scanned. They are incomplete if this adds to the read's wants.
    *
+   * @param mostKeys more than these would cost more than the index that the scan could use
    * @param passes tells whether a vertex exists and passes the scan's filters
    */
   @Nullable List<VertexId> candidates(
-      Partition partition, PartitionView view, Predicate<VertexId> passes) {
+      Partition partition,
+      PartitionView view,
+      int target,
+      long mostKeys,
+      Predicate<VertexId> passes) {
     long records = view.memory().rowCount();
-    long keys = 0;
     for (Layer layer : view.layers()) {
       SegmentFooter footer = footerWithRows(layer);
       if (footer != null && !footer.keys().cover(label, range)) {
         return null;
       }
       records += footer == null ? 0 : footer.recordCount();
-      keys += footer == null || ordered ? 0 : leastKeysIn(footer);
     }
-    int worthKeys = Math.clamp(records / SCAN_ADVANTAGE, ALWAYS_WORTH_KEYS, MOST_KEYS);
-    if (ordered) {
-      return first(partition, view, passes, worthKeys + 2 * (int) limit.rows());
+    int worthKeys =
+        Math.clamp(Math.min(mostKeys, records / SCAN_ADVANTAGE), ALWAYS_WORTH_KEYS, MOST_KEYS);
+    if (ordered && shortcut.begin(target, view)) {
+      List<VertexId> passed =
+          first(partition, view, passes, (int) Math.min(mostKeys, worthKeys + 2 * limit.rows()));
+      if (shortcut.end()) {
+        boolean hasBound = best.size() == limit.rows();
+        shortcut.tighten(hasBound ? best.last().keyValue() : null);
+        if (passed == null || (!hasBound && tests - passed.size() > MOST_FAILED_TESTS)) {
+          shortcut.stopIfCold();
+        }
+        return passed;
+      }
+      forgetGuesses();
     }
+    long keys = sumOfFooters(view, this::leastKeysIn);
     // A scan ends at its limit, where all the keys would have to be read and sorted.
     double recordsScanned = (double) records * (double) limit.enoughRows() / (double) keys;
     if (keys > worthKeys || (keys > ALWAYS_WORTH_KEYS && (double) keys > recordsScanned)) {
@@ -109,8 +134,16 @@ final class KeySeek {
     if (hasGuessed && fetches.wantedCount() == 0) {
       hasGuessed = false;
       best.clear();
-      range = filtered;
+      range = withinBound();
     }
+  }
+
+  private KeyRange withinBound() {
+    return switch (ordered ? shortcut.bound() : null) {
+      case Long key -> filtered.from(VertexId.of(label, key), !limit.descending());
+      case String key -> filtered.from(VertexId.of(label, key), !limit.descending());
+      case null, default -> filtered;
+    };
   }
 
   /** Tests keys in order until enough have passed, or gives up after so many. */
@@ -118,9 +151,12 @@ final class KeySeek {
       Partition partition, PartitionView view, Predicate<VertexId> passes, int mostTests) {
     List<VertexId> passed = new ArrayList<>();
     VertexId last = null;
-    for (int most = (int) limit.rows(), tests = 0;
-        tests < mostTests;
-        most = Math.min(4 * most, mostTests)) {
+    tests = 0;
+    for (int most = (int) limit.rows(); tests < mostTests; most = Math.min(4 * most, mostTests)) {
+      int each = most;
+      if (sumOfFooters(view, footer -> collectedFrom(footer, each)) > MOST_COLLECTED_KEYS) {
+        return null;
+      }
       int wantedBefore = fetches.wantedCount();
       List<VertexId> found =
           collect(
@@ -142,9 +178,11 @@ final class KeySeek {
         if (!isPastBest(key, 1) && test(key, passes)) {
           passed.add(key);
         }
-        if (isPastBest(key, 0)
-            || (fetches.wantedCount() > wantedBefore && context.isOutOfBytes())) {
+        if (isPastBest(key, 0)) {
           return passed;
+        }
+        if (!shortcut.mayGoOn()) {
+          return null;
         }
       }
       if (distinct < most) {
@@ -163,7 +201,9 @@ final class KeySeek {
     boolean passed = passes.test(key);
     if (fetches.wantedCount() > wantedBefore) {
       hasGuessed = true;
-      passed = context.expectsNextToPass();
+      // Under a bound few keys are left, and a wrong guess would end the reply at the next
+      // partition.
+      passed = shortcut.bound() == null && context.expectsNextToPass();
     }
     if (passed && best.add(key) && best.size() >= limit.rows()) {
       if (best.size() > limit.rows()) {
@@ -211,11 +251,25 @@ final class KeySeek {
     return footer != null && footer.hasRowsOf(label) ? footer : null;
   }
 
+  private long sumOfFooters(PartitionView view, ToLongFunction<SegmentFooter> figure) {
+    long sum = 0;
+    for (Layer layer : view.layers()) {
+      SegmentFooter footer = footerWithRows(layer);
+      sum += footer == null ? 0 : figure.applyAsLong(footer);
+    }
+    return sum;
+  }
+
+  private long collectedFrom(SegmentFooter footer, int most) {
+    long runs = footer.keys().of(label).stream().mapToLong(KeyList::runCount).sum();
+    return Math.min(runs * most, footer.recordCount());
+  }
+
   /** An estimate from the footer alone. */
   private long leastKeysIn(SegmentFooter footer) {
     ListCounts counts = footer.counts();
     long rows = counts == null ? footer.recordCount() : counts.of(label, ListTag.ROW);
-    if (!narrows()) {
+    if (range.equals(KeyRange.ALL)) {
       return rows;
     }
     long pages = 0;

@@ -58,8 +58,7 @@ record Position(
     return new Position(scanned.hash(), scanned, tag, from, span, emitted, cutoff);
   }
 
-  static Position decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+  static Position read(ByteReader in) {
     return new Position(
         in.readLong(),
         in.readOptional(VertexId::read),
@@ -70,8 +69,7 @@ record Position(
         new Cutoff(in.readLong(), in.readLong()));
   }
 
-  byte[] encode() {
-    ByteWriter out = new ByteWriter(64);
+  void write(ByteWriter out) {
     out.writeLong(hash);
     out.writeOptional(vertex, VertexId::write);
     out.writeVarInt(tag);
@@ -80,6 +78,5 @@ record Position(
     out.writeVarLong(emitted);
     out.writeLong(cutoff.integer());
     out.writeLong(cutoff.seconds());
-    return out.toArray();
   }
 }

@@ -3,7 +3,6 @@ package keystone.store.read;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over a read's targets, or over those that missed in the last. It never waits. */
 final class ReadAttempt {
-  private static final byte[] AT_START = {};
-
   /** A read that is kept short still gets this far, however long the thread was stopped. */
   private static final int SHORT_ROWS = 1024;
 
@@ -34,11 +31,9 @@ final class ReadAttempt {
   /** Every row has a cell for each, and rows are appended hundreds at a time. */
   private static final int MAX_PROPERTIES = 4096;
 
-  /** So many replies of a stable scan are each an eighth of the next. */
-  private static final int GROWING_REPLIES = 4;
-
   private final ReadTask task;
-  private final int earlierReplies;
+  private final Resumption earlier;
+  private final Shortcut shortcut;
   private final Read request;
   private final Projection projection;
   private final boolean isScan;
@@ -75,16 +70,18 @@ final class ReadAttempt {
     isStableScan = isScan && request.spec().isStableScan();
     fetches = context.fetches;
     rows = context.rows;
-    byte[] within = request.cursor().within();
-    earlierReplies = isStableScan && within.length > 0 ? within[within.length - 1] : 0;
+    earlier = Resumption.decode(request.cursor().within(), request.spec());
+    shortcut = new Shortcut(context, earlier, task.shortcutLookups);
     Limit limit = request.spec().limit();
+    long firstRows = limit.isBounded() ? limit.enoughRows() : Limit.FIRST_STABLE_ROWS;
     // Later partitions of a stable scan have only rows that come after these.
-    long stableRows =
-        limit.isBounded() || earlierReplies == GROWING_REPLIES
-            ? limit.enoughRows()
-            : (long) Limit.FIRST_STABLE_ROWS << 3 * earlierReplies;
+    long stableRows = limit.isBounded() ? firstRows : grown(firstRows);
     enoughRows = isStableScan ? Math.clamp(stableRows, 1, context.rowBudget) : context.rowBudget;
-    context.firstStepRows = enoughRows;
+    context.firstStepRows = isStableScan ? grown(firstRows) : context.rowBudget;
+    if (isScan && limit.enoughRows() < Long.MAX_VALUE) {
+      context.openingRows = grown(firstRows);
+      context.earlierShortRounds = 2 * earlier.replies();
+    }
     TargetReader byRows =
         switch (request.spec()) {
           case ReadSpec.Fetch fetch
@@ -92,8 +89,8 @@ final class ReadAttempt {
               new CachedFetchReader(context, values, fetch, request.input());
           case ReadSpec.Fetch fetch -> new FetchReader(context, fetch, request.input());
           case ReadSpec.Expand expand -> new ExpandReader(context, expand, request.input());
-          case ReadSpec.Scan scan -> new ScanReader(context, scan);
-          case ReadSpec.EdgeScan scan -> new EdgeScanReader(context, scan);
+          case ReadSpec.Scan scan -> new ScanReader(context, shortcut, scan);
+          case ReadSpec.EdgeScan scan -> new EdgeScanReader(context, shortcut, scan);
         };
     Counted counted = isScan ? Counted.by(request.spec()) : null;
     reader = counted == null ? byRows : new CountReader(context, counted, byRows);
@@ -165,8 +162,7 @@ final class ReadAttempt {
     int groupsBefore = rows.groupCount();
     int wantedBefore = fetches.wantedCount();
     long bytesBefore = context.replyBytes;
-    byte[] within = target == request.cursor().target() ? request.cursor().within() : AT_START;
-    Position start = within.length > (isStableScan ? 1 : 0) ? Position.decode(within) : null;
+    Position start = target == request.cursor().target() ? earlier.position() : null;
     Throwable failure;
     try {
       failure = readSteps(partition, view.seenBy(context.visibility), target, start);
@@ -233,6 +229,7 @@ final class ReadAttempt {
         || rows.size() >= CountReader.MOST_ROWS
         || context.examinedRows >= context.limits.examinedRows()
         || context.isOutOfBytes()
+        || shortcut.isWaiting()
         || (task.isTimeUp != null && hasHadItsTurn(task.isTimeUp));
   }
 
@@ -247,13 +244,19 @@ final class ReadAttempt {
         && isTimeUp.getAsBoolean();
   }
 
-  /** A stable scan's cursor ends in a byte that counts its replies. */
-  private void endAt(int target, @Nullable Position position) {
-    byte[] within = position == null ? AT_START : position.encode();
-    if (isStableScan) {
-      within = Arrays.copyOf(within, within.length + 1);
-      within[within.length - 1] = (byte) Math.min(earlierReplies + 1, GROWING_REPLIES);
+  /** What a scan that began by aiming for so many rows should aim for by now. */
+  private int grown(long firstRows) {
+    if (earlier.replies() == Resumption.GROWING_REPLIES || firstRows >= context.rowBudget) {
+      return context.rowBudget;
     }
+    long least = earlier.replies() == 0 ? 1 : Limit.FIRST_STABLE_ROWS;
+    return Math.clamp(Math.max(firstRows, least) << 3 * earlier.replies(), 1, context.rowBudget);
+  }
+
+  private void endAt(int target, @Nullable Position position) {
+    byte[] within =
+        new Resumption(position, earlier.replies() + 1, shortcut.isStopped(), shortcut.bound())
+            .encode(request.spec());
     next = new ReadCursor(target, within);
   }
 }

@@ -39,6 +39,12 @@ public final class ReadContext {
   /** What a scan's first step should aim for, in case that fills the reply. */
   int firstStepRows;
 
+  /** The most that the first step in any partition should aim for. */
+  long openingRows = Long.MAX_VALUE;
+
+  /** As how many short rounds the scan's earlier replies count, which fell short of its limit. */
+  int earlierShortRounds;
+
   private int rowsGuessed;
 
   ReadContext(
@@ -86,7 +92,7 @@ public final class ReadContext {
    * cost a few rounds, and not one each.
    */
   int expectedToPass(int beingFetched) {
-    return beingFetched >> 2 * Math.clamp(attempt - 1, 0, MAX_SHORT_ROUNDS);
+    return beingFetched >> 2 * Math.clamp(earlierShortRounds + attempt - 1, 0, MAX_SHORT_ROUNDS);
   }
 
   /** The same, for one more row. */

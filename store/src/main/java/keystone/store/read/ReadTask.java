@@ -1,5 +1,7 @@
 package keystone.store.read;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadTask {
   final Read request;
   final @Nullable Partition[] partitions;
+  final Int2LongMap shortcutLookups = new Int2LongArrayMap();
   @Nullable Fetches fetches;
   @Nullable Partial partial;
   boolean keepsRoom;

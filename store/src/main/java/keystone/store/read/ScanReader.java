@@ -26,7 +26,6 @@ import keystone.store.manifest.HashRange;
 import keystone.store.memory.Entry;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
-import keystone.store.scan.BestSoFar;
 import keystone.store.scan.IndexCutoff;
 import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
@@ -56,7 +55,7 @@ final class ScanReader implements TargetReader {
   private final boolean givesCandidates;
   private final RowFilter filter;
   private final @Nullable Condition withinCutoff;
-  private final BestSoFar best;
+  private final CutoffPlanner steps;
   private final @Nullable TermSearch search;
   private final SourcePlanner planner;
   private final KeySeek keys;
@@ -79,7 +78,7 @@ final class ScanReader implements TargetReader {
   // The vertices that the step has given, while several layers give rows that must be sorted.
   private @Nullable VertexColumn unsorted;
 
-  ScanReader(ReadContext context, ReadSpec.Scan spec) {
+  ScanReader(ReadContext context, Shortcut shortcut, ReadSpec.Scan spec) {
     this.context = context;
     label = spec.label();
     limit = spec.limit();
@@ -90,7 +89,6 @@ final class ScanReader implements TargetReader {
     givesCandidates = Filter.seekOutliers(spec.filters());
     filter = new RowFilter(spec.filters());
     withinCutoff = limit.orderBy() >= 0 ? filter.add(limit.orderBy()) : null;
-    best = new BestSoFar(limit, spec.projection(), context.rows);
     search =
         TermSearch.among(
             spec.filters(), context.fetches, false, label, rows -> context.examinedRows += rows);
@@ -102,7 +100,8 @@ final class ScanReader implements TargetReader {
             spec.filters(),
             search,
             footer -> footer.hasRowsOf(label));
-    keys = new KeySeek(context, spec);
+    steps = new CutoffPlanner(context, shortcut, planner, spec);
+    keys = new KeySeek(context, shortcut, spec);
     hasKeys =
         label >= 0 && label < Catalog.FIRST_INTERNAL_LABEL && !givesCandidates && search == null;
     testsOnlyKeys = decidingTokens == 0;
@@ -114,24 +113,18 @@ final class ScanReader implements TargetReader {
   }
 
   /** How many rows a step should aim for. Steps start small if few rows may be enough, and grow. */
-  static int rowsPerStep(ReadContext context, long limit, @Nullable Position start) {
+  static int rowsPerStep(ReadContext context, @Nullable Position start) {
     int rows =
         context.fetches.wantedCount() > 0
             ? context.rowBudget
             : Math.clamp(context.examinedRows / 4, context.firstStepRows, context.rowBudget);
-    return start == null ? (int) Math.min(limit, rows) : rows;
+    return start == null ? (int) Math.min(context.openingRows, rows) : rows;
   }
 
   /** Where the next step starts, if the scan is one that reads every block. */
   static @Nullable Position following(
-      ReadContext context,
-      SourcePlanner.Plan plan,
-      HashRange range,
-      long limit,
-      @Nullable Position start) {
-    boolean maySoonEnd =
-        (start == null && limit < Long.MAX_VALUE)
-            || rowsPerStep(context, limit, start) < context.rowBudget;
+      ReadContext context, SourcePlanner.Plan plan, HashRange range, @Nullable Position start) {
+    boolean maySoonEnd = rowsPerStep(context, start) < context.rowBudget;
     return plan.usesIndex() || range.isLast() || maySoonEnd
         ? null
         : Position.atHash(range.to() + 1, 0);
@@ -160,18 +153,26 @@ final class ScanReader implements TargetReader {
     chosen = null;
     keys.forgetGuesses();
     boolean maySeek = hasKeys && (start == null || start.isByKeys());
-    boolean byKeys = maySeek && testsOnlyKeys && readByKeys(partition, view);
+    boolean byKeys =
+        maySeek && testsOnlyKeys && readByKeys(partition, view, target, Long.MAX_VALUE);
     if (!byKeys) {
-      IndexCutoff cutoff = withinCutoff == null ? null : findCutoff(view, withinCutoff);
-      SourcePlanner.Plan plan = planner.plan(view, fromHash, cutoff);
+      CutoffPlanner.Step step =
+          steps.plan(
+              view, target, start, (candidate, _, _, value) -> stillHas(view, candidate, value));
+      SourcePlanner.Plan plan = step.plan();
+      IndexCutoff cutoff = step.cutoff();
+      if (cutoff != null && withinCutoff != null) {
+        cutoff.narrow(withinCutoff);
+      }
       if (context.fetches.wantedCount() > wantedBefore
           || (plan.sources().isEmpty() && !mayHaveChanges(view))) {
         return null;
       }
-      byKeys = maySeek && !testsOnlyKeys && !isNarrow(plan, cutoff) && readByKeys(partition, view);
+      long worthKeys = maySeek && !testsOnlyKeys ? worthKeys(plan, cutoff) : 0;
+      byKeys = worthKeys > 0 && readByKeys(partition, view, target, worthKeys);
       if (!byKeys) {
-        range = plan.rangeFrom(fromHash, rowsPerStep(context, anyOrderLimit, start));
-        ahead = following(context, plan, range, anyOrderLimit, start);
+        range = plan.rangeFrom(fromHash, rowsPerStep(context, start));
+        ahead = following(context, plan, range, start);
         readSources(partition, view, plan, cutoff);
       }
     }
@@ -182,9 +183,10 @@ final class ScanReader implements TargetReader {
   }
 
   /** Returns false, having given nothing, if the partition is better scanned. */
-  private boolean readByKeys(Partition partition, PartitionView view) {
+  private boolean readByKeys(Partition partition, PartitionView view, int target, long mostKeys) {
     int wantedBefore = context.fetches.wantedCount();
-    List<VertexId> found = keys.candidates(partition, view, key -> passes(view, key));
+    List<VertexId> found =
+        keys.candidates(partition, view, target, mostKeys, key -> passes(view, key));
     if (context.fetches.wantedCount() > wantedBefore) {
       return true;
     }
@@ -220,10 +222,18 @@ final class ScanReader implements TargetReader {
     }
   }
 
-  /** Whether an index, or a search of the changes in memory, finds the candidates. */
-  private boolean isNarrow(SourcePlanner.Plan plan, @Nullable IndexCutoff cutoff) {
-    return plan.usesIndex()
-        || (plan.sources().isEmpty() && !keys.narrows() && planner.sought(cutoff) != null);
+  /**
+   * How many keys may be tried in place of a plan. An index names its rows in no order of keys, so
+   * the first of many are sooner found by their keys.
+   */
+  private long worthKeys(SourcePlanner.Plan plan, @Nullable IndexCutoff cutoff) {
+    if (plan.usesIndex()) {
+      long entries = limit.orderBy() == Filter.KEY ? plan.leastEntries() : 0;
+      return entries > limit.rows() ? entries : 0;
+    }
+    boolean searchesMemory =
+        plan.sources().isEmpty() && !keys.narrows() && planner.sought(cutoff) != null;
+    return searchesMemory ? 0 : Long.MAX_VALUE;
   }
 
   private boolean passes(PartitionView view, VertexId key) {
@@ -233,14 +243,6 @@ final class ScanReader implements TargetReader {
         && (decider.isChanged()
             ? filter.test(decider.properties())
             : filter.select(decider.packed(), context.selection) > 0);
-  }
-
-  private @Nullable IndexCutoff findCutoff(PartitionView view, Condition toNarrow) {
-    IndexCutoff cutoff = best.cutoff((candidate, _, _, value) -> stillHas(view, candidate, value));
-    if (cutoff != null) {
-      cutoff.narrow(toNarrow);
-    }
-    return cutoff;
   }
 
   private void readLayers(Partition partition, PartitionView view, List<Source> sources) {

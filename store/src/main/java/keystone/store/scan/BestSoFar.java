@@ -36,19 +36,19 @@ public final class BestSoFar {
   }
 
   /**
-   * The cutoff to begin a step with, or null if the limit is not a small one by a property. Call it
-   * between steps, when the reply holds only rows that are known to be right.
+   * The better of a known bound and the one that the reply gives. Call it between steps, when the
+   * reply holds only rows that are known to be right.
    */
-  public @Nullable IndexCutoff cutoff(IndexCutoff.Witness witness) {
-    if (!IndexCutoff.suits(limit)) {
-      return null;
-    }
+  public @Nullable Object bound(@Nullable Object known) {
     for (; column >= 0 && rowsSeen < rows.size(); rowsSeen++) {
       Object value = rows.property(column).get(rowsSeen);
       if (value != null && best.add(value) && best.size() > limit.rows()) {
         best.remove();
       }
     }
-    return new IndexCutoff(limit, witness, best.size() == limit.rows() ? best.peek() : null);
+    Object own = best.size() == limit.rows() ? best.peek() : null;
+    return own == null || (known != null && Values.order(known, own) < 0 != limit.descending())
+        ? known
+        : own;
   }
 }

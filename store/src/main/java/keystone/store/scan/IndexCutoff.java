@@ -1,6 +1,7 @@
 package keystone.store.scan;
 
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import keystone.model.read.Limit;
 import keystone.model.value.ByteLists;
 import keystone.model.value.Values;
@@ -24,6 +25,7 @@ public final class IndexCutoff {
 
   private final Limit limit;
   private final Witness witness;
+  private final BooleanSupplier mayLearn;
   private final VertexKey vertex = new VertexKey();
   private @Nullable Object worst;
   private long confirmed;
@@ -38,14 +40,24 @@ public final class IndexCutoff {
     boolean stillHas(VertexKey vertex, Chunk entries, int row, @Nullable Object value);
   }
 
-  /** Begins at a value that is already known to be safe, if there is one. */
-  IndexCutoff(Limit limit, Witness witness, @Nullable Object worst) {
+  /**
+   * Begins at a value that is already known to be safe, if there is one.
+   *
+   * @param mayLearn is asked before each question to the witness
+   */
+  public IndexCutoff(
+      Limit limit, @Nullable Object worst, Witness witness, BooleanSupplier mayLearn) {
+    this.mayLearn = mayLearn;
     this.worst = worst;
     this.limit = limit;
     this.witness = witness;
   }
 
-  static boolean suits(Limit limit) {
+  public @Nullable Object bound() {
+    return worst;
+  }
+
+  public static boolean suits(Limit limit) {
     return limit.orderBy() >= 0 && limit.rows() > 0 && limit.rows() <= MAX_ROWS;
   }
 
@@ -134,13 +146,17 @@ public final class IndexCutoff {
         && pagesLeft-- > 0
         && confirmed < limit.rows()
         && !isPast(source.runs().get(run), page)
-        && source.forEachEntry(run, page, backwards, this::consider)) {
+        && mayLearn.getAsBoolean()) {
+      if (!source.forEachEntry(run, page, backwards, this::consider)) {
+        // A guess, so that one round fetches the pages that are sure to be needed.
+        confirmed += Source.Entries.ENTRIES_PER_PAGE;
+      }
       page = backwards ? pages.previousSetBit(page - 1) : pages.nextSetBit(page + 1);
     }
   }
 
   private void consider(Chunk entries, int row) {
-    if (confirmed < limit.rows()) {
+    if (confirmed < limit.rows() && mayLearn.getAsBoolean()) {
       Object value = valueOf(entries, row);
       if (!excludes(value)
           && witness.stillHas(IndexObject.vertexOf(entries, row, vertex), entries, row, value)

@@ -110,7 +110,7 @@ public sealed interface Source {
       List<BitSet> chosen,
       Pages pages)
       implements Indexed {
-    private static final int ENTRIES_PER_PAGE = 256;
+    static final int ENTRIES_PER_PAGE = 256;
 
     int chosenPages() {
       int count = 0;
@@ -118,6 +118,15 @@ public sealed interface Source {
         count += run.cardinality();
       }
       return count;
+    }
+
+    /** Counts only pages between other chosen ones, since the rest may have one match each. */
+    long leastEntries() {
+      long pages = 0;
+      for (BitSet run : chosen) {
+        pages += run.stream().filter(page -> run.get(page + 1) && run.get(page + 2)).count();
+      }
+      return pages * ENTRIES_PER_PAGE;
     }
 
     long chosenBytes() {

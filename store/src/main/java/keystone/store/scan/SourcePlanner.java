@@ -67,6 +67,13 @@ public final class SourcePlanner {
    * @param usesIndex if not, every segment that has rows or tombstones of the label is a source
    */
   public record Plan(List<Source> sources, boolean usesIndex) {
+    /** A low estimate of the rows that its range indexes name. */
+    public long leastEntries() {
+      return sources.stream()
+          .mapToLong(source -> source instanceof Source.Entries some ? some.leastEntries() : 0)
+          .sum();
+    }
+
     /** The next range from a hash, which takes a bounded share of each source. */
     public HashRange rangeFrom(long from, int rows) {
       long to = HashRange.LAST_HASH;

@@ -99,6 +99,12 @@ public final class KeyList {
     return page != null;
   }
 
+  public int runCount() {
+    int[] count = {0};
+    forEachRun(KeyRange.ALL, (_, _) -> count[0]++);
+    return count[0];
+  }
+
   /** How many pages lie between those in which a range starts and ends. */
   public int pagesWithin(KeyRange range) {
     int[] count = {0};

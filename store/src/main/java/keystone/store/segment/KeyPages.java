@@ -66,11 +66,13 @@ public final class KeyPages {
     return rowsOf(vertex.label(), vertex.text() != null);
   }
 
-  /** Whether all the rows of a label in a range are listed. */
+  /**
+   * Whether all the rows of a label in a range are listed in order. Before version 4, strings were
+   * in order only within each page.
+   */
   public boolean cover(int label, KeyRange range) {
     return complete
-        || ((!range.hasIntegers() || rowsOf(label, false) != null)
-            && (!range.hasTexts() || rowsOf(label, true) != null));
+        || (!range.hasTexts() && (!range.hasIntegers() || rowsOf(label, false) != null));
   }
 
   /** The lists of a label, or for {@link ReadSpec#ANY_LABEL} of all but the system's own. */

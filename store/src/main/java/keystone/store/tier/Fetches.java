@@ -94,6 +94,14 @@ public final class Fetches {
     return wantedBytes;
   }
 
+  /** How many different blocks, pages and footers are wanted. */
+  public long wantedPlaces() {
+    return wanted.stream()
+        .mapToLong(piece -> Piece.hashOfPage(piece.object, piece.offset))
+        .distinct()
+        .count();
+  }
+
   /** What earlier rounds of {@link #loadIfRoom} have fetched. */
   public long heldBytes() {
     return heldBytes;
@@ -277,6 +285,9 @@ public final class Fetches {
   private void want(Piece piece) {
     if (isRefused && failure == null) {
       failure = new BlobException(BlobException.Kind.THROTTLED, "too many cold reads are waiting");
+    }
+    if (wanted.size() >= RequestWindow.NARROW) {
+      AdjacentPages.follow(wanted, piece);
     }
     wanted.add(piece);
     wantedBytes += piece.addedBytes;

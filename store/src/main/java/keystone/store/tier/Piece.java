@@ -36,6 +36,9 @@ final class Piece {
   /** What it adds to the bytes that its round wants. */
   int addedBytes;
 
+  /** Whether it is read in one range with the piece of its object that was wanted before it. */
+  boolean follows;
+
   /** The bytes, a decoded footer, or why they could not be had. Set before its round completes. */
   @Nullable Object result;
 

@@ -27,7 +27,7 @@ final class RequestWindow {
   private static final int OWN_PLACES = 16;
 
   /** A round of up to so many requests is sent whole. */
-  private static final int NARROW = 128;
+  static final int NARROW = 128;
 
   /** An overload withdraws reads by the thousand, and a stack trace costs more than a read. */
   @SuppressWarnings("StaticAssignmentOfThrowable")

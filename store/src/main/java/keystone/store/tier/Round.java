@@ -51,7 +51,7 @@ final class Round {
       piece
           .object
           .checked(
-              piece.worthCaching ? request(piece) : scanned.add(piece),
+              piece.worthCaching && !piece.follows ? request(piece) : scanned.add(piece),
               piece.offset,
               page -> piece.take(page, tiers.cache()),
               tiers.blobs(),
