@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.lease.Markers;
+import keystone.directory.client.AdminClient;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
 import keystone.model.PropertyMap;
@@ -29,11 +31,16 @@ import keystone.store.history.HistoryLayout;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentWriter;
+import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
+import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What history keeps in the bucket stays for as long as a restore may need it, and then goes (A8,
@@ -100,9 +107,7 @@ final class KeptHistoryTest {
             new HistoryLayout(EARLIER.clusterId(), 0).description(9, 0, 7),
             new HistoryLayout(EARLIER.clusterId(), 0).changes(9, 999_999, 7));
     String strangers = new BucketLayout(0xdef, 0).jobPrefix(0, 1, 1, 7) + "0.seg";
-    Stream.concat(unused.stream(), Stream.of(strangers))
-        .forEach(
-            name -> cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND).join());
+    Stream.concat(unused.stream(), Stream.of(strangers)).forEach(this::put);
     apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
     cluster.machines.forEach(SimCluster.Machine::restart);
     cluster.settle();
@@ -147,6 +152,65 @@ final class KeptHistoryTest {
     assertThat(objectsWithSecret()).isEmpty();
   }
 
+  @Test
+  void whatArrivesAfterAnErasureGoesAsSoonAsALateSegment() {
+    write(new Change.PutVertex(PERSON, PropertyMap.EMPTY));
+    long version = cluster.directoryVersion();
+    erase();
+    cluster.runFor(10_000);
+    List<String> late =
+        List.of(
+            ownHistory().changes(version - 1, version, 7), ownHistory().description(version, 0, 7));
+
+    late.forEach(this::put);
+    cluster.runFor(2 * NodeSettings.tiny().deletionGrace().toMillis());
+
+    assertThat(cluster.objects()).doesNotContainAnyElementsOf(late);
+  }
+
+  @Test
+  void theLaterCheckpointsOfAReplacedCopyGo() {
+    String ofOriginal = ownHistory().description(999_999, 0, 7);
+    put(ofOriginal);
+    cluster.runFor(10_000);
+    assertThat(cluster.objects()).as("one that may be newer than a turn").contains(ofOriginal);
+
+    OwnerRecord next = cluster.image().ownerRecord().takenOver(1, 7);
+    new Markers(cluster.blobs, cluster.image().clusterId()).write(next).join();
+    client.await(
+        new AdminClient(client.process, client.process, SimCluster.DIRECTORY)
+            .call(new AdminCommand.TakeBucket(1, 7), Duration.ofSeconds(10)));
+    erase();
+
+    assertThat(cluster.objects()).doesNotContain(ofOriginal);
+  }
+
+  /** Release 0.3.0 inherited only the cluster that a backup was of. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenFolderIsTakenOverOrElseReported(boolean hasBackups) {
+    String name = attach(EARLIER.jobPrefix(0, 1, 1, 7) + "0.seg", PERSON);
+    if (hasBackups) {
+      put(new HistoryLayout(EARLIER.clusterId(), 0).description(9, 0, 7));
+    }
+    put(HistoryLayout.heir(cluster.image().clusterId(), 0xdef));
+    apply(new HistoryCommand.Inherit(List.of(0xdefL)));
+    write(new Change.DeleteVertex(PERSON));
+
+    BucketResidue residue = erase();
+
+    assertThat(cluster.objects().contains(name)).isEqualTo(hasBackups);
+    assertThat(residue.kept().toString().contains(name)).isEqualTo(hasBackups);
+  }
+
+  private HistoryLayout ownHistory() {
+    return new HistoryLayout(cluster.image().clusterId(), 0);
+  }
+
+  private void put(String name) {
+    cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND).join();
+  }
+
   private String attach(String name, VertexId vertex) {
     SegmentWriter writer =
         new SegmentWriter(
@@ -171,7 +235,7 @@ final class KeptHistoryTest {
   }
 
   /** As the command does. */
-  private void erase() {
+  private BucketResidue erase() {
     HistoryErasure history = new HistoryErasure(directory, _ -> {});
     onFiber(history::begin);
     ErasurePoll poll = newPoll();
@@ -181,6 +245,7 @@ final class KeptHistoryTest {
       poll.run(_ -> {});
       history.finish();
     });
+    return poll.residue();
   }
 
   private ErasurePoll newPoll() {

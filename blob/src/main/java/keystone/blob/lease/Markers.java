@@ -196,6 +196,13 @@ public final class Markers {
         .thenApply(found -> found.stream().anyMatch(object -> Barriers.isBarrier(object.name())));
   }
 
+  /**
+   * The name of an object that claims the folders of a cluster which has never run on the bucket.
+   */
+  public static String heirsClaim(long clusterId) {
+    return folderOf(clusterId) + "claim-of-heir";
+  }
+
   static String folderOf(long clusterId) {
     return "%016x/".formatted(clusterId);
   }

@@ -39,6 +39,13 @@ final class ResidueSurvey {
           false,
           "S3's API does not tell whether a store has soft delete. Google Cloud Storage has it by default, and keeps deleted objects for 7 days");
 
+  private static final Optional<Finding> VERSIONED =
+      kept(
+          "the bucket has versioning, so deleted objects stay as old versions until you or a lifecycle rule remove those");
+
+  /** No object has this name. */
+  private static final String PROBE = "history/versioning-probe";
+
   private record Finding(boolean isCertain, String text) {}
 
   private final SdkCaller sdk;
@@ -80,7 +87,10 @@ final class ResidueSurvey {
   private CompletableFuture<List<Finding>> ask(URI endpoint) {
     boolean isOwnService = endpoint.getScheme().equals(S3Settings.OWN_SCHEME);
     return all(List.of(
-            orUntold("versioning", "s3:GetBucketVersioning", versioning()),
+            orUntold(
+                "versioning",
+                "s3:GetBucketVersioning",
+                versioning().exceptionallyCompose(this::versioningByDeleting)),
             orUntold("object lock", "s3:GetBucketObjectLockConfiguration", objectLock()),
             orUntold("replication", "s3:GetReplicationConfiguration", replication()),
             orUntold(
@@ -96,9 +106,7 @@ final class ResidueSurvey {
         .thenCompose(answer -> {
           BucketVersioningStatus status = answer.map(found -> found.status()).orElse(null);
           if (status == BucketVersioningStatus.ENABLED) {
-            return completedFuture(
-                kept(
-                    "the bucket has versioning, so deleted objects stay as old versions until you or a lifecycle rule remove those"));
+            return completedFuture(VERSIONED);
           }
           return status == null
               ? completedFuture(Optional.empty())
@@ -106,6 +114,21 @@ final class ResidueSurvey {
                   "old versions from before its versioning was suspended",
                   "s3:ListBucketVersions",
                   oldVersions(null, null));
+        });
+  }
+
+  /**
+   * With versioning, a delete leaves a marker that has an id, and tells so to whoever may delete.
+   */
+  private CompletableFuture<Optional<Finding>> versioningByDeleting(Throwable refusal) {
+    return sdk.call(PROBE, s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(PROBE)))
+        .handle((answer, failure) -> {
+          if (failure != null
+              || !Boolean.TRUE.equals(answer.deleteMarker())
+              || String.valueOf(answer.versionId()).equals("null")) {
+            throw BlobException.of(refusal);
+          }
+          return VERSIONED;
         });
   }
 

@@ -95,6 +95,22 @@ final class ResidueSurveyTest {
   }
 
   @Test
+  void aDeleteShowsVersioningWhereTheQuestionIsRefused() {
+    second.handler =
+        request ->
+            request.method().equals("DELETE")
+                ? new Answer(
+                    204, Map.of("x-amz-delete-marker", "true", "x-amz-version-id", "7"), "")
+                : Answer.error(403, "AccessDenied");
+    try (BlobStore store = S3BlobStore.open(S3Settings.local(List.of(second.uri())))) {
+      assertThat(store.residue(_ -> true).join().kept())
+          .singleElement()
+          .asString()
+          .contains("has versioning");
+    }
+  }
+
+  @Test
   void aRefusalIsNotTakenForANo() {
     answers.put("versioning", Answer.error(403, "AccessDenied"));
     answers.put("object-lock", Answer.error(400, "InvalidArgument"));
@@ -122,7 +138,8 @@ final class ResidueSurveyTest {
   }
 
   private static Answer answerFrom(Map<String, Answer> byQuery, MockServer.Request request) {
-    return byQuery.getOrDefault(request.uri().getQuery(), Answer.error(400, "Unexpected"));
+    return byQuery.getOrDefault(
+        String.valueOf(request.uri().getQuery()), Answer.error(400, "Unexpected"));
   }
 
   private static Answer versioning(String status) {

@@ -8,19 +8,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
+import keystone.directory.client.NodeAgent;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.system.Administration;
+import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
+import keystone.store.history.Replay;
+import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
@@ -53,6 +56,14 @@ final class Adoption {
   private final long nonce = new SecureRandom().nextLong();
 
   /**
+   * One version of another cluster.
+   *
+   * @param segments each partition's, oldest first
+   */
+  record Graph(
+      long source, long version, Catalog catalog, long nextId, List<List<SegmentRef>> segments) {}
+
+  /**
    * Checks the clocks and the bucket, and readies the cluster for uploads.
    *
    * @param taken the time of the graph
@@ -67,16 +78,17 @@ final class Adoption {
     uploading =
         session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
     layout = session.bucketLayout();
-    mark(HistoryLayout::restoreBegun);
+    // The cluster's own history will show it with a schema and no graph, which no later restore
+    // must take for its source (A9).
+    mark(blobs, historyOf(layout).restoreBegun());
   }
 
-  /**
-   * The cluster's own history shows it with a schema and no graph, which no later restore must take
-   * for its source (A9).
-   */
-  private void mark(Function<HistoryLayout, String> name) {
-    HistoryLayout history = new HistoryLayout(layout.clusterId(), layout.ownerEpoch());
-    Copies.await(blobs.put(name.apply(history), ByteBuffer.allocate(1), Priority.DURABILITY));
+  private static HistoryLayout historyOf(BucketLayout layout) {
+    return new HistoryLayout(layout.clusterId(), layout.ownerEpoch());
+  }
+
+  private static void mark(BlobStore blobs, String name) {
+    Copies.await(blobs.put(name, ByteBuffer.allocate(1), Priority.DURABILITY));
   }
 
   /**
@@ -113,14 +125,9 @@ final class Adoption {
     return new Staging(blobs, layout, progress);
   }
 
-  /** Takes each partition's segments, oldest first. */
-  void publish(Catalog catalog, long nextId, List<List<SegmentRef>> segments) {
-    publish(catalog, nextId, segments, () -> {});
-  }
-
-  /** The same, with a step between the catalog and the segments. */
-  void publish(
-      Catalog catalog, long nextId, List<List<SegmentRef>> segments, Runnable beforeAttach) {
+  /** The steps come between the catalog and the segments, and after those. */
+  void publish(Graph graph, Runnable beforeAttach, Runnable afterAttach) {
+    List<List<SegmentRef>> segments = graph.segments;
     SortedMap<Integer, List<Change>> attachments = new TreeMap<>();
     for (int partition = 0; partition < segments.size(); partition++) {
       for (SegmentRef ref : segments.get(partition)) {
@@ -131,20 +138,67 @@ final class Adoption {
     }
     CommandLease.confirm(
         session, blobs, attachments.values().stream().flatMap(List::stream).toList());
+    String restoring = historyOf(layout).restoring(graph.source, graph.version);
+    mark(blobs, restoring);
     Catalog.Fence everything =
-        session.call(cluster -> cluster.adoptCatalog(catalog, firstId(nextId, vouched)));
+        session.call(
+            cluster -> cluster.adoptCatalog(graph.catalog, firstId(graph.nextId, vouched)));
     long version;
     try {
       beforeAttach.run();
       version = session.call(cluster -> cluster.commit(List.of(everything), attachments));
     } catch (KeystoneException e) {
       throw new BulkException(
-          "the cluster took the schema, but perhaps not the graph (%s). Discard that cluster, and restore into a new one."
+          "the cluster took the schema, but perhaps not the graph (%s). Run the command again."
               .formatted(e.getMessage()),
           e);
     }
-    mark(history -> history.restoreEnded(version));
+    mark(blobs, historyOf(layout).restoreEnded(version));
+    afterAttach.run();
     session.run(cluster -> cluster.reopen(everything));
+    Copies.await(blobs.delete(restoring));
+  }
+
+  /**
+   * Takes the last steps of a run that died while it published this graph, and returns whether
+   * there was one.
+   */
+  static boolean finishEarlier(
+      ClusterSession session,
+      BlobStore blobs,
+      long source,
+      long version,
+      Runnable afterAttach,
+      Progress progress) {
+    HistoryLayout history = historyOf(session.bucketLayout());
+    String restoring = history.restoring(source, version);
+    if (!session.call(Administration::catalog).hasNames()
+        || Copies.find(blobs, restoring).isEmpty()) {
+      return false;
+    }
+    CommandLease.require(session, blobs);
+    progress.update("Waiting for an earlier run to end", 0);
+    session.run(cluster -> {
+      while (cluster.catalog().isClosed(Catalog.UNLABELLED)) {
+        Fiber.sleep(NodeAgent.HEARTBEAT_NANOS);
+      }
+    });
+    if (session.call(_ -> new StoredHistory(blobs).restoredAt(history.clusterId())).orElse(0)
+        == 0) {
+      long attachedAt =
+          PinnedGraph.read(
+                  session,
+                  progress,
+                  graph -> Replay.attachedAt(history.clusterId(), graph.manifests()))
+              .orElseThrow(() ->
+                  new BulkException(
+                      "an earlier run left the cluster with the schema and no graph. Discard it, and restore into a new one."));
+      mark(blobs, history.restoreEnded(attachedAt));
+    }
+    afterAttach.run();
+    Copies.await(blobs.delete(restoring));
+    progress.note("An earlier run had loaded the graph. Whatever has been written since is kept.");
+    return true;
   }
 
   private static long firstId(long nextId, Instant now) {

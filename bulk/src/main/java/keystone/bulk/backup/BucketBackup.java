@@ -22,6 +22,7 @@ import keystone.bulk.cluster.CommandLease;
 import keystone.model.VertexHash;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
+import keystone.store.history.Notice;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.Mark;
 import keystone.wire.history.Checkpoint;
@@ -133,8 +134,8 @@ public final class BucketBackup {
                 "the cluster did not keep the checkpoint '%s'. It may have only %d named ones, and a later run without --name replaces an earlier one's."
                     .formatted(checkpoint, Checkpoint.MAX_NAMED)));
     requireUnclaimed(backup, checkpoint);
-    new Notice(cluster.mark(), backup.objects.keySet())
-        .write(target, HistoryLayout.planOf(backup.name));
+    Notice plan = new Notice(cluster.mark(), backup.objects.keySet());
+    Copies.await(target.put(HistoryLayout.planOf(backup.name), plan.encode(), Priority.DURABILITY));
     return finish(checkpoint, backup, share, keep);
   }
 

@@ -18,7 +18,9 @@ import keystone.model.io.FormatException;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.HistoryLayout.Entry;
+import keystone.store.history.Notice;
 import keystone.store.history.StoredHistory;
+import keystone.store.manifest.BucketLayout;
 
 /**
  * One reading of a bucket of backups: every cluster's {@link Notice}s, and after them the
@@ -123,6 +125,18 @@ final class BucketContents {
    */
   boolean isOfCheckpoint(String name) {
     return ofCheckpoints.contains(name);
+  }
+
+  /**
+   * Whether a cluster that was restored in place here, and has not been replaced, has no
+   * description.
+   */
+  boolean hasHeirWithoutCheckpoint() {
+    List<String> records = names().stream().filter(HistoryLayout::isHeir).toList();
+    Set<Long> heirs = BucketLayout.clustersOf(records);
+    records.forEach(name -> heirs.remove(HistoryLayout.sourceOfHeir(name)));
+    return !BucketLayout.clustersOf(names().stream().filter(HistoryLayout::isDescription).toList())
+        .containsAll(heirs);
   }
 
   private void add(Entry entry, Description description) {

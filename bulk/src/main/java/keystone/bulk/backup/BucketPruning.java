@@ -12,12 +12,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import keystone.blob.BlobStore;
+import keystone.blob.Priority;
 import keystone.blob.lease.Markers;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Source;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.HistoryLayout.Entry;
+import keystone.store.history.Notice;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.Mark;
 import keystone.wire.history.Checkpoint;
@@ -99,7 +101,7 @@ record BucketPruning(BlobStore bucket, Progress progress) {
     long endNanos = System.nanoTime() + LAPSE.toNanos() / 2;
     BooleanSupplier isInTime = () -> System.nanoTime() - endNanos < 0;
     String removal = HistoryLayout.removal(new SecureRandom().nextLong());
-    new Notice(mark, doomed).write(bucket, removal);
+    Copies.await(bucket.put(removal, new Notice(mark, doomed).encode(), Priority.DURABILITY));
     givenUp.forEach(this::delete);
     BucketContents now = new BucketContents(bucket);
     spare(doomed, now, now.series(), now.unfinished());
@@ -131,11 +133,12 @@ record BucketPruning(BlobStore bucket, Progress progress) {
 
   /**
    * A restore in place claims the folders that it uses, and only then reads its description (K8).
-   * Release 0.3.0 did not claim them all, so any heir counts.
+   * Release 0.3.0 did not claim them all, so an heir counts too, unless its checkpoints say what it
+   * needs.
    */
   private boolean isInUse(BucketContents contents, Set<String> doomed) {
     boolean inUse =
-        contents.names().stream().anyMatch(HistoryLayout::isHeir)
+        contents.hasHeirWithoutCheckpoint()
             || BucketLayout.clustersOf(doomed).stream()
                 .anyMatch(cluster -> Copies.await(Markers.isClaimed(bucket, cluster)));
     if (inUse) {

@@ -4,16 +4,13 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
-import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
 import keystone.bulk.Progress;
@@ -21,7 +18,6 @@ import keystone.bulk.Workers;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
 import keystone.proxy.system.Administration;
-import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
@@ -41,6 +37,7 @@ public final class HistoryRestore implements AutoCloseable {
   private final PointChoice choice;
   private final Progress progress;
   private final RestoreLoops loops = new RestoreLoops();
+  private final SoundPoints points;
 
   /** Stops another cluster from changing the bucket, and returns once it has (B5). */
   public interface Takeover {
@@ -56,6 +53,7 @@ public final class HistoryRestore implements AutoCloseable {
     this.source = source;
     this.choice = choice;
     this.progress = progress;
+    points = new SoundPoints(source, loops.all().getFirst(), progress);
   }
 
   /**
@@ -63,7 +61,8 @@ public final class HistoryRestore implements AutoCloseable {
    */
   public RestorePoint check() {
     RestorePoint point = find(0);
-    requireObjects(point, point.checkpoint().isBackup());
+    points.requireChanges(point);
+    readThroughIfBackup(point);
     return point;
   }
 
@@ -72,6 +71,10 @@ public final class HistoryRestore implements AutoCloseable {
       ClusterSession session, BlobStore target, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
     RestorePoint point = find(own);
+    if (Adoption.finishEarlier(
+        session, target, point.layout().clusterId(), point.version(), () -> {}, progress)) {
+      return point;
+    }
     Adoption adoption = begin(session, target, point, now, ignoreItsTime);
     BlobStore both = new Joined(source, target, own);
     List<List<SegmentRef>> replayed = replay(point, both, adoption);
@@ -89,7 +92,7 @@ public final class HistoryRestore implements AutoCloseable {
                   (name, sizeBytes, newName) ->
                       passage.copy(source, name, sizeBytes, target, newName));
     }
-    adoption.publish(point.catalog().withoutCommonValues(), point.nextId(), segments);
+    adoption.publish(graphOf(point, segments), () -> {}, () -> {});
     return point;
   }
 
@@ -112,8 +115,18 @@ public final class HistoryRestore implements AutoCloseable {
           "a restore in place keeps the history's partitions. Make a cluster with --partitions %d."
               .formatted(partitions));
     }
+    Runnable inheritAll =
+        () -> inherit(session, onFiber(() -> new StoredHistory(source).sourcesOf(own)));
+    if (Adoption.finishEarlier(
+        session, source, first.layout().clusterId(), first.version(), inheritAll, progress)) {
+      return first;
+    }
     Adoption adoption = begin(session, source, first, now, ignoreItsTime);
-    requireObjects(first, first.checkpoint().isBackup() && !unchecked);
+    // The takeover cannot be undone.
+    points.requireChanges(first);
+    if (!unchecked) {
+      readThroughIfBackup(first);
+    }
     RestorePoint point = first;
     List<Long> family = new ArrayList<>();
     while (true) {
@@ -128,28 +141,38 @@ public final class HistoryRestore implements AutoCloseable {
       // Until now they could add epochs and backups, and remove them.
       point = find(own);
     }
-    if (point.checkpoint().isBackup() && point.version() != first.version()) {
-      requireObjects(point, !unchecked);
+    if (!unchecked && point.version() != first.version()) {
+      readThroughIfBackup(point);
     }
     List<List<SegmentRef>> segments = replay(point, source, adoption);
-    for (long earlier : family) {
-      Copies.await(
-          source.put(
-              HistoryLayout.heir(own, earlier), ByteBuffer.allocate(1), Priority.DURABILITY));
-    }
-    adoption.publish(
-        point.catalog().withoutCommonValues(),
-        point.nextId(),
-        segments,
-        () -> inherit(session, List.of()));
-    // Only now, or a cluster whose restore had failed would in time delete the graph.
-    inherit(session, family);
+    // Until it has the schema, the cluster may yet be given another graph, and is no heir.
+    Runnable becomeHeir =
+        () -> {
+          for (long earlier : family) {
+            Copies.await(
+                source.put(
+                    HistoryLayout.heir(own, earlier), ByteBuffer.allocate(1), Priority.DURABILITY));
+          }
+          inherit(session, List.of());
+        };
+    // It inherits only after the attach, or a cluster whose restore had failed would in time delete
+    // the graph.
+    adoption.publish(graphOf(point, segments), becomeHeir, inheritAll);
     return point;
   }
 
   @Override
   public void close() {
     loops.close();
+  }
+
+  private static Adoption.Graph graphOf(RestorePoint point, List<List<SegmentRef>> segments) {
+    return new Adoption.Graph(
+        point.layout().clusterId(),
+        point.version(),
+        point.catalog().withoutCommonValues(),
+        point.nextId(),
+        segments);
   }
 
   private static void inherit(ClusterSession session, List<Long> clusters) {
@@ -167,7 +190,7 @@ public final class HistoryRestore implements AutoCloseable {
       Set<Long> family = history.family(point.layout().clusterId());
       Set<Long> sharers = history.sharers(point.layout().clusterId());
       for (long other : sharers) {
-        if (!family.contains(other) && Fiber.await(Markers.hasRunOn(source, other))) {
+        if (!family.contains(other) && history.hasRunHere(other)) {
           throw new BulkException(
               "that graph shares objects with the cluster %016x, which has run on this bucket and would lose it. Restore without --in-place."
                   .formatted(other));
@@ -177,34 +200,14 @@ public final class HistoryRestore implements AutoCloseable {
     });
   }
 
-  /** Throws unless the bucket has the checkpoint's objects, and the files of changes. */
-  private void requireObjects(RestorePoint point, boolean everyPage) {
-    SortedMap<String, Long> sizes = point.checkpoint().objectSizes();
-    List<Map.Entry<String, Long>> objects = new ArrayList<>(sizes.entrySet());
-    point.files().forEach(file -> objects.add(Map.entry(file.name(), (long) file.sizeBytes())));
-    try (Passage passage = new Passage()) {
-      new Workers(Copies.WORKERS, progress)
-          .forEach(
-              "Checking",
-              objects.size(),
-              (_, at) -> {
-                String name = objects.get(at).getKey();
-                long sizeBytes = objects.get(at).getValue();
-                if (everyPage && sizes.containsKey(name)) {
-                  passage.check(source, name, sizeBytes);
-                } else {
-                  var _ = Copies.piece(source, name, sizeBytes - 1, sizeBytes);
-                }
-              });
+  private void readThroughIfBackup(RestorePoint point) {
+    if (point.checkpoint().isBackup()) {
+      points.readThrough(point);
     }
   }
 
   private RestorePoint find(long target) {
-    try (EndpointList endpoints = new EndpointList(source)) {
-      var _ = endpoints.check();
-    }
-
-    return onFiber(() -> choice.find(new StoredHistory(source), target));
+    return points.find(choice, target);
   }
 
   private static Adoption begin(

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 import keystone.bulk.BulkException;
 import keystone.store.history.RestorePoint;
@@ -54,12 +55,38 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
           "the latest history is of a cluster whose own restore did not finish, so it may lack the graph. Choose one with --source-cluster:"
               + describe(history, clusters));
     }
-    if (!history.family(owners.getLast()).containsAll(owners)) {
+    RestorePoint latest = found.getLast();
+    // The cluster that is meant may no longer have that time, or that name.
+    List<Long> candidates =
+        cluster != null
+            ? owners
+            : clusters.stream()
+                .filter(each ->
+                    owners.contains(each)
+                        || (!isUnfinished(history, each) && history.hasGraph(each)))
+                .toList();
+    Set<Long> family = history.family(owners.getLast());
+    if (!family.containsAll(candidates)
+        && !(checkpoint != null
+            && family.containsAll(owners)
+            && history.sharers(owners.getLast()).containsAll(candidates))) {
       throw new BulkException(
           "the bucket holds the history of several clusters. Choose one with --source-cluster:"
-              + describe(history, owners));
+              + describe(history, candidates));
     }
-    return found.getLast();
+    // Nothing in a backup tells a copy that has replaced its original from one that runs beside it.
+    List<Instant> sides = history.latestOfEachOwnerEpoch(owners.getLast());
+    if (checkpoint == null
+        && time.equals(Instant.MAX)
+        && sides.size() > 1
+        && latest.checkpoint().isBackup()
+        && !history.hasRunHere(owners.getLast())) {
+      throw new BulkException(
+          "the bucket may hold backups of several copies of the cluster. Choose one with --to-checkpoint, or by its time. The latest of each are of "
+              + sides
+              + ".");
+    }
+    return latest;
   }
 
   private static boolean isUnfinished(StoredHistory history, long cluster) {

@@ -54,8 +54,11 @@ public final class Restore {
 
   public BackupSummary into(
       ClusterSession session, BlobStore blobs, Instant now, boolean ignoreBackupTime) {
-
     PinnedGraph graph = backup.graph();
+    if (Adoption.finishEarlier(
+        session, blobs, backup.source().clusterId(), graph.version(), () -> {}, progress)) {
+      return backup.summary(file, 0);
+    }
     int count =
         Adoption.requireFit(session, "the backup", backup.level(), graph.manifests().size());
     Adoption adoption = new Adoption(session, blobs, now, ignoreBackupTime ? now : backup.taken());
@@ -82,7 +85,11 @@ public final class Restore {
                 staging);
       }
     }
-    adoption.publish(catalog(), graph.nextId(), segments);
+    adoption.publish(
+        new Adoption.Graph(
+            backup.source().clusterId(), graph.version(), catalog(), graph.nextId(), segments),
+        () -> {},
+        () -> {});
     return backup.summary(file, uploadedBytes.sum());
   }
 

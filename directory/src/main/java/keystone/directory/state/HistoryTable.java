@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -98,6 +99,15 @@ public final class HistoryTable {
               new HistoryState.Inheritance(clusters, version, change.membersSeconds(), false);
         }
       }
+      case HistoryCommand.InheritMore(List<Long> clusters) ->
+          inheritance =
+              new HistoryState.Inheritance(
+                  Stream.concat(inheritance.clusters().stream(), clusters.stream())
+                      .distinct()
+                      .toList(),
+                  inheritance.version(),
+                  inheritance.sinceSeconds(),
+                  inheritance.released());
       case HistoryCommand.Release() -> release(version);
       case HistoryCommand.Reinstate _ -> restartArchive(change, version, ownerEpoch);
       case HistoryCommand.Pass(), HistoryCommand.OutdateWrites() -> {}

@@ -13,10 +13,7 @@ import keystone.store.history.HistoryLayout;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 
-/**
- * Puts checkpoints' descriptions in the bucket, and takes them out (K2, K3). Its methods block the
- * calling fiber.
- */
+/** Puts checkpoints' descriptions in the bucket (K2, K3). Its methods block the calling fiber. */
 final class Descriptions {
   private Descriptions() {}
 
@@ -63,18 +60,5 @@ final class Descriptions {
                         layout.description(checkpoint.version(), checkpoint.timeMillis(), nonce),
                     description)));
     turn.log(new HistoryCommand.Describe(checkpoint.version(), checkpoint.name()));
-  }
-
-  /** Ends the pins of dropped checkpoints, but only once no restore can find them. */
-  static void removeDropped(Coordinator turn) {
-    List<Checkpoint> dropped =
-        turn.state().checkpoints().stream().filter(Checkpoint::isDropped).toList();
-    if (!dropped.isEmpty()) {
-      List<Long> listed = turn.state().listed().stream().map(Checkpoint::version).toList();
-      turn.delete(
-          turn.layout().descriptionFolder(),
-          entry -> entry.through() <= turn.now().version() && !listed.contains(entry.through()));
-      dropped.forEach(each -> turn.log(new HistoryCommand.Forget(each.version(), each.name())));
-    }
   }
 }

@@ -1,5 +1,6 @@
 package keystone.node.history;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
+import keystone.store.manifest.Manifest;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
@@ -44,8 +46,9 @@ public final class NodeHistory {
   private final Duty archiving;
   private final Duty scheduling;
   private final Duty describing;
-  private final Duty dropping;
-  private final Duty sweeping;
+  private final Duty inheriting;
+  private final HistorySweeps sweeps;
+  private final Inheritances inheritances;
 
   /** By their first partitions. */
   private final Map<Integer, Shard> shards = new HashMap<>();
@@ -54,6 +57,7 @@ public final class NodeHistory {
   private ClusterImage image = ClusterImage.EMPTY;
   private HistoryState state = HistoryState.NONE;
   private long turnDueNanos;
+  private long describedVersion;
 
   /** The latest order for a shard, and how it stands. */
   private static final class Shard {
@@ -89,8 +93,9 @@ public final class NodeHistory {
     archiving = new Duty(loop);
     scheduling = new Duty(loop);
     describing = new Duty(loop);
-    dropping = new Duty(loop);
-    sweeping = new Duty(loop);
+    inheriting = new Duty(loop);
+    sweeps = new HistorySweeps(loop, node.settings().deletionGrace());
+    inheritances = new Inheritances(directory, blobs);
     turnDueNanos = loop.nowNanos();
   }
 
@@ -125,16 +130,30 @@ public final class NodeHistory {
   }
 
   public void tick() {
-    if (node.loop().nowNanos() - turnDueNanos >= 0 && coordinates()) {
+    if (node.loop().nowNanos() - turnDueNanos < 0 || !takesPart()) {
+      return;
+    }
+    boolean mayBeUnlogged = inheritances.mayBeUnlogged(agent.image());
+    if (mayBeUnlogged || coordinates()) {
       turnDueNanos = node.loop().nowNanos() + schedule.settings().epoch().toNanos();
+    }
+    if (mayBeUnlogged) {
+      List<Manifest> manifests = new ArrayList<>();
+      primaries.forEach(primary -> manifests.add(primary.copy().data().manifest()));
+      inheriting.startIfIdle(
+          () -> inheritances.finishRestore(HistoryUploads.layoutOf(agent.image()), manifests));
+    }
+    if (coordinates()) {
       looking.startIfIdle(this::takeTurn);
     }
   }
 
+  private boolean takesPart() {
+    return bucket.permitsWrites() && !schedule.settings().equals(HistorySettings.NONE);
+  }
+
   private boolean coordinates() {
-    return primaries.get(0) != null
-        && bucket.permitsWrites()
-        && !schedule.settings().equals(HistorySettings.NONE);
+    return primaries.get(0) != null && takesPart();
   }
 
   private void takeTurn() {
@@ -147,18 +166,21 @@ public final class NodeHistory {
     }
     scheduling.startIfIdle(
         () -> schedule.review(state, now.time(), turn.layout().ownerEpoch()).forEach(turn::log));
-    dropping.startIfIdle(() -> Descriptions.removeDropped(turn));
     schedule
         .toDescribe(state, now.time())
-        .ifPresent(checkpoint ->
-            describing.startIfIdle(() ->
-                Descriptions.write(
-                    turn,
-                    checkpoint,
-                    new ManifestPoll(network, () -> image, checkpoint.version()),
-                    () -> coordinates() && state.checkpoints().contains(checkpoint))));
-    if (state.archive().swept() < state.archive().start()) {
-      sweeping.startIfIdle(() -> Epochs.sweep(turn));
+        .filter(_ -> !describing.isRunning())
+        .ifPresent(checkpoint -> {
+          describedVersion = checkpoint.version();
+          describing.startIfIdle(() ->
+              Descriptions.write(
+                  turn,
+                  checkpoint,
+                  new ManifestPoll(network, () -> image, checkpoint.version()),
+                  () -> coordinates() && state.checkpoints().contains(checkpoint)));
+        });
+    sweeps.takeTurn(turn, describing.isRunning() ? describedVersion : 0);
+    if (inheritances.mayLackClusters(turn)) {
+      inheriting.startIfIdle(() -> inheritances.addForgotten(turn));
     }
   }
 }

@@ -89,7 +89,8 @@ public final class Rebuild {
     if (!epochsOf(lost).equals(epochsOf(lostIn(now)))) {
       throw changed();
     }
-    StoredHistory history = new StoredHistory(blobs);
+    StoredHistory history =
+        new StoredHistory(blobs, entry -> now.state().listed().stream().anyMatch(entry::isOf));
     RestorePoint point =
         history
             .at(image.clusterId(), Instant.MAX)

@@ -3,7 +3,9 @@ package keystone.node.upkeep;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -16,12 +18,16 @@ import keystone.model.catalog.Expiry;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
+import keystone.runtime.Fiber;
+import keystone.store.history.HistoryLayout;
+import keystone.store.history.Strays;
 import keystone.store.job.ExpiredRows;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.SessionCensus;
+import keystone.wire.history.HistoryBounds;
 import keystone.wire.storage.BucketResidue;
 import keystone.wire.storage.ErasureReport;
 import org.jspecify.annotations.Nullable;
@@ -229,13 +235,40 @@ public final class Erasure {
   private void startSurvey(Progress asked) {
     if (!asked.surveying) {
       asked.surveying = true;
-      long clusterId = agent.image().clusterId();
-      blobs
-          .origin()
-          .residue(
-              name -> BucketLayout.isOfCluster(name, clusterId) && !Markers.isMarkerOrVote(name))
-          .thenAcceptAsync(found -> asked.residue = found, node.loop());
+      Fiber.submit(node.loop(), this::survey)
+          .whenComplete((found, failure) -> {
+            asked.surveying = failure == null;
+            asked.residue = found;
+          });
     }
+  }
+
+  /**
+   * A sweep passes over the folders that are not its cluster's, so the bucket has the last word
+   * (X5).
+   */
+  private BucketResidue survey() {
+    long own = agent.image().clusterId();
+    HistoryBounds bounds = jobs.sweeps().bounds();
+    BucketResidue ofStore =
+        Fiber.await(
+            blobs
+                .origin()
+                .residue(name ->
+                    (BucketLayout.isOfCluster(name, own)
+                            || bounds.released().contains(BucketLayout.clusterOf(name)))
+                        && !Markers.isMarkerOrVote(name)
+                        && !name.startsWith(HistoryLayout.NOTICES)));
+    SortedSet<String> strays =
+        bounds.inheritedAt() == 0 ? new TreeSet<>() : new Strays(blobs, own).unnamed();
+    if (strays.isEmpty()) {
+      return ofStore;
+    }
+    String finding =
+        "The bucket has %d objects that may be left from this cluster's restore in place, such as %s. The cluster does not own their folders. It takes them over after 'keystone admin finalize', unless another cluster has backups there."
+            .formatted(strays.size(), strays.first());
+    return new BucketResidue(
+        Stream.concat(ofStore.kept().stream(), Stream.of(finding)).toList(), ofStore.unknown());
   }
 
   private void startSweep(Progress asked, int partition) {

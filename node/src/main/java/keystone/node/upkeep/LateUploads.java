@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.store.history.HistoryLayout;
 
 /**
  * Keeps deleting the objects whose upload was once given up without an answer. Nobody can recall
  * such a request, and it would bring its object back. Call it on the node's loop only.
  */
-final class LateUploads {
+public final class LateUploads {
   /** With the usual grace this is 15 minutes, after which S3 refuses a request's signature. */
-  static final int ROUNDS = 30;
+  public static final int ROUNDS = 30;
 
   /** An outage leaves many. The sweeps of the next round of erasure find any that are forgotten. */
   private static final int MAX_NAMES = 1024;
@@ -35,9 +36,12 @@ final class LateUploads {
     byName.forEach((name, doubt) -> doubt.doomed |= name.startsWith(prefix));
   }
 
-  /** How many deleted objects may yet come back. */
+  /** How many deleted objects may yet come back. Those of history are another node's to delete. */
   int doomedCount() {
-    return (int) byName.values().stream().filter(doubt -> doubt.doomed).count();
+    return (int)
+        byName.entrySet().stream()
+            .filter(each -> each.getValue().doomed || HistoryLayout.holdsData(each.getKey()))
+            .count();
   }
 
   /** The names to delete once more. */

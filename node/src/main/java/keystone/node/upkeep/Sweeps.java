@@ -57,6 +57,10 @@ final class Sweeps {
     this.jobs = jobs;
   }
 
+  HistoryBounds bounds() {
+    return bounds.get();
+  }
+
   BucketLayout layout() {
     if (ownerEpoch != agent.image().ownerRecord().ownerEpoch()) {
       ownerEpoch = agent.image().ownerRecord().ownerEpoch();

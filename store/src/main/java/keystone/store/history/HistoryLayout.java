@@ -23,6 +23,7 @@ import keystone.wire.history.Epoch;
  * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
  * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
+ * history/restores/CLUSTER/from-SOURCE-VERSION  one byte, during a restore's last steps
  * history/backups/CLUSTER/FIELDS      the plan of the backup whose description has those fields
  * history/backups/removal-NONCE       the objects that a backup is about to delete
  *
@@ -110,8 +111,17 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
     return name.startsWith(HEIRS);
   }
 
+  public static long sourceOfHeir(String name) {
+    return HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('/') + 1));
+  }
+
   public static boolean isDescription(String name) {
     return name.startsWith(CHECKPOINTS);
+  }
+
+  /** Whether a name is that of a description or a file of changes. */
+  public static boolean holdsData(String name) {
+    return isDescription(name) || name.contains("/changes/");
   }
 
   public static String planOf(String description) {
@@ -132,6 +142,10 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   public String restoreEnded(long version) {
     return restoreFolder() + version;
+  }
+
+  public String restoring(long source, long version) {
+    return restoreFolder() + "from-%016x-%d".formatted(source, version);
   }
 
   String restoreFolder() {

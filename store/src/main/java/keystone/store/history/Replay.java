@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
@@ -11,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
@@ -18,7 +20,9 @@ import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
+import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
+import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Partition;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
@@ -30,6 +34,8 @@ import keystone.wire.history.ChangeFileRef;
  */
 public final class Replay {
   public static final Urgency PATIENT = new Urgency(Priority.DURABILITY, 120_000);
+
+  private static final String TAG = "replay";
 
   private final Loop loop;
   private final Store store;
@@ -108,6 +114,28 @@ public final class Replay {
     return List.of(manifests);
   }
 
+  /**
+   * The version at which a restore attached its graph, if any of these manifests still shows it.
+   */
+  public static OptionalLong attachedAt(long cluster, List<Manifest> manifests) {
+    return manifests.stream()
+        .flatMapToLong(manifest ->
+            LongStream.concat(
+                manifest.segments().stream()
+                    .filter(ref -> isRestored(ref.name(), cluster))
+                    .mapToLong(SegmentRef::version),
+                manifest.history().imports().stream()
+                    .filter(
+                        each -> each.objects().stream().anyMatch(name -> isRestored(name, cluster)))
+                    .mapToLong(each -> each.version())))
+        .min();
+  }
+
+  private static boolean isRestored(String name, long cluster) {
+    return !BucketLayout.isOfCluster(name, cluster)
+        || (BucketLayout.isImported(name) ? name.contains("-" + TAG) : BucketLayout.isStaged(name));
+  }
+
   private static void onEach(List<Replay> shares, ObjIntConsumer<Replay> work) {
     IntStream.range(0, shares.size())
         .mapToObj(number ->
@@ -165,7 +193,7 @@ public final class Replay {
     if (partition.version == before.version()) {
       return CompletableFuture.completedFuture(before);
     }
-    String prefix = prefixes.apply(partition.data.id()) + "replay" + flushes++;
+    String prefix = prefixes.apply(partition.data.id()) + TAG + flushes++;
     return store
         .flush(partition.data, partition.version, prefix, point.catalog())
         .thenApply(edit -> requireNonNull(edit.applyTo(before)));

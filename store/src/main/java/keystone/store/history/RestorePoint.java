@@ -6,6 +6,7 @@ import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.Epoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version that the bucket alone can give: a checkpoint, and the epochs from there on (A9).
@@ -22,40 +23,52 @@ public record RestorePoint(
     long nextId,
     Catalog catalog,
     List<ChangeFileRef> files) {
-  /** Takes epochs that leave no gap. They may overlap each other, and the checkpoint. */
-  static RestorePoint of(HistoryLayout layout, Description base, List<Epoch> epochs) {
-    if (epochs.isEmpty()) {
-      return new RestorePoint(
-          layout,
-          base,
-          base.level(),
-          base.version(),
-          base.timeMillis(),
-          base.nextId(),
-          base.catalog(),
-          List.of());
+  /** Keeps only the last epoch and the last catalog, since every epoch may have a whole one. */
+  static final class Builder {
+    private final HistoryLayout layout;
+    private final Description base;
+    private final List<ChangeFileRef> files = new ArrayList<>();
+    private Catalog catalog;
+    private @Nullable Epoch last;
+
+    Builder(HistoryLayout layout, Description base) {
+      this.layout = layout;
+      this.base = base;
+      catalog = base.catalog();
     }
-    List<ChangeFileRef> files = new ArrayList<>();
-    Catalog catalog = base.catalog();
-    long reached = base.version();
-    for (Epoch epoch : epochs) {
+
+    /** Takes epochs that leave no gap. They may overlap each other, and the checkpoint. */
+    void add(Epoch epoch) {
+      long reached = last == null ? base.version() : last.through();
       for (ChangeFileRef file : epoch.files()) {
         if (file.overlaps(reached, epoch.through())) {
           files.add(file.within(reached, epoch.through()));
         }
       }
       catalog = Objects.requireNonNullElse(epoch.catalog(), catalog);
-      reached = epoch.through();
+      last = epoch;
     }
-    Epoch last = epochs.getLast();
-    return new RestorePoint(
-        layout,
-        base,
-        Math.max(base.level(), last.level()),
-        reached,
-        last.timeMillis(),
-        last.nextId(),
-        catalog,
-        files);
+
+    RestorePoint build() {
+      return last == null
+          ? new RestorePoint(
+              layout,
+              base,
+              base.level(),
+              base.version(),
+              base.timeMillis(),
+              base.nextId(),
+              catalog,
+              List.of())
+          : new RestorePoint(
+              layout,
+              base,
+              Math.max(base.level(), last.level()),
+              last.through(),
+              last.timeMillis(),
+              last.nextId(),
+              catalog,
+              files);
+    }
   }
 }

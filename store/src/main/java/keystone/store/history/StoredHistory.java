@@ -2,10 +2,10 @@ package keystone.store.history;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +14,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -47,13 +50,41 @@ public final class StoredHistory {
    * @param blobs tries failed reads again
    */
   public StoredHistory(BlobStore blobs) {
+    this(blobs, _ -> true);
+  }
+
+  /** The same, but passes over some descriptions. */
+  public StoredHistory(BlobStore blobs, Predicate<Entry> isUsable) {
     this.blobs = blobs;
-    checkpoints = list(HistoryLayout.CHECKPOINTS);
+    checkpoints = list(HistoryLayout.CHECKPOINTS).stream().filter(isUsable).toList();
   }
 
   /** Those that have a checkpoint here. */
   public List<Long> clusters() {
     return checkpoints.stream().map(entry -> entry.layout().clusterId()).distinct().toList();
+  }
+
+  /** Whether this is, or was, a cluster's own bucket. */
+  public boolean hasRunHere(long cluster) {
+    return Fiber.await(Markers.hasRunOn(blobs, cluster));
+  }
+
+  /** Whether a cluster has ever been written to. */
+  public boolean hasGraph(long cluster) {
+    Entry last = checkpointsOf(cluster).getLast();
+    return ifReadable(last.object(), Description::decode)
+            .map(found -> found.catalog().hasNames())
+            .orElse(true)
+        || at(cluster, Instant.MAX).orElseThrow().catalog().hasNames();
+  }
+
+  /** The time of the latest checkpoint in each of a cluster's owner epochs. */
+  public List<Instant> latestOfEachOwnerEpoch(long cluster) {
+    Map<Integer, Instant> latest = new TreeMap<>();
+    checkpointsOf(cluster)
+        .forEach(entry ->
+            latest.put(entry.layout().ownerEpoch(), Instant.ofEpochMilli(entry.timeMillis())));
+    return List.copyOf(latest.values());
   }
 
   public Span span(long cluster) {
@@ -74,37 +105,45 @@ public final class StoredHistory {
    * the restores that came before it.
    */
   public Set<Long> sharers(long cluster) {
-    List<Set<Long>> groups = new ArrayList<>(heirs());
-    for (Entry entry : checkpoints) {
-      Set<Long> group = new TreeSet<>(Set.of(entry.layout().clusterId()));
-      ifReadable(entry)
-          .ifPresent(found -> group.addAll(BucketLayout.clustersOf(found.objectSizes().keySet())));
+    List<Collection<Long>> groups = new ArrayList<>(heirs());
+    forEachReadable((owner, description) -> {
+      Set<Long> group = BucketLayout.clustersOf(description.objectSizes().keySet());
+      group.add(owner);
       groups.add(group);
-    }
+    });
     return joinedTo(cluster, groups);
   }
 
-  /** No restore can use a description that is gone or damaged. */
-  private Optional<Description> ifReadable(Entry entry) {
+  /** The clusters that one has recorded as its own to take over. */
+  public List<Long> sourcesOf(long heir) {
+    return heirs().stream().filter(pair -> pair.getFirst() == heir).map(List::getLast).toList();
+  }
+
+  /** Gives each description with its cluster. */
+  void forEachReadable(BiConsumer<Long, Description> action) {
+    checkpoints.forEach(entry ->
+        ifReadable(entry.object(), Description::decode)
+            .ifPresent(found -> action.accept(entry.layout().clusterId(), found)));
+  }
+
+  /** Nothing can use an object that is gone or damaged. */
+  <T> Optional<T> ifReadable(BlobInfo object, BiFunction<byte[], String, T> decoder) {
     try {
-      return Fiber.await(Markers.found(fetch(entry)))
-          .map(bytes -> Description.decode(bytes, entry.object().name()));
+      return Fiber.await(Markers.found(fetch(object)))
+          .map(bytes -> decoder.apply(bytes, object.name()));
     } catch (FormatException e) {
       return Optional.empty();
     }
   }
 
-  private List<Set<Long>> heirs() {
+  private List<List<Long>> heirs() {
     return Fiber.await(blobs.list(HistoryLayout.HEIRS)).stream()
         .map(BlobInfo::name)
-        .map(name ->
-            Set.of(
-                BucketLayout.clusterOf(name),
-                HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('/') + 1))))
+        .map(name -> List.of(BucketLayout.clusterOf(name), HistoryLayout.sourceOfHeir(name)))
         .toList();
   }
 
-  private static Set<Long> joinedTo(long cluster, List<Set<Long>> groups) {
+  private static Set<Long> joinedTo(long cluster, List<? extends Collection<Long>> groups) {
     Set<Long> joined = new TreeSet<>(Set.of(cluster));
     for (int before = 0; before < joined.size(); ) {
       before = joined.size();
@@ -125,7 +164,7 @@ public final class StoredHistory {
   /** The latest checkpoint of that name. */
   public Optional<RestorePoint> named(long cluster, String name) {
     return checkpointsOf(cluster).reversed().stream()
-        .map(entry -> RestorePoint.of(entry.layout(), describe(entry), List.of()))
+        .map(entry -> new RestorePoint.Builder(entry.layout(), describe(entry)).build())
         .filter(point -> point.checkpoint().name().equals(name))
         .findFirst();
   }
@@ -144,6 +183,18 @@ public final class StoredHistory {
                     .toList()
                     .getLast(),
                 end));
+  }
+
+  /** The point of an epoch that ends at a version, if a checkpoint leads there. */
+  public Optional<RestorePoint> endingAt(HistoryLayout layout, long version) {
+    return epochsOf(layout.clusterId()).stream()
+        .filter(end -> end.layout().equals(layout) && end.through() == version)
+        .findFirst()
+        .flatMap(end ->
+            checkpointsOf(layout.clusterId()).reversed().stream()
+                .filter(base -> leadsTo(base, end))
+                .findFirst()
+                .map(base -> reach(base, end)));
   }
 
   /** The latest point that each checkpoint leads to, from the one of this version on. */
@@ -194,12 +245,12 @@ public final class StoredHistory {
                   Instant.ofEpochMilli(chain.getLast().timeMillis()),
                   Instant.ofEpochMilli(base.timeMillis())));
     }
-    List<Epoch> headers = new ArrayList<>();
+    RestorePoint.Builder point = new RestorePoint.Builder(base.layout(), describe(base));
     ReadAhead.forEach(
         chain.reversed(),
-        this::fetch,
-        (entry, bytes) -> headers.add(Epoch.decode(bytes, entry.object().name())));
-    return RestorePoint.of(base.layout(), describe(base), headers);
+        entry -> fetch(entry.object()),
+        (entry, bytes) -> point.add(Epoch.decode(bytes, entry.object().name())));
+    return point.build();
   }
 
   /** The checkpoints, and the ends of the epochs that follow one. */
@@ -222,15 +273,14 @@ public final class StoredHistory {
   }
 
   private Description describe(Entry checkpoint) {
-    return Description.decode(Fiber.await(fetch(checkpoint)), checkpoint.object().name());
+    return Description.decode(Fiber.await(fetch(checkpoint.object())), checkpoint.object().name());
   }
 
   private List<Entry> list(String folder) {
     return HistoryLayout.parse(Fiber.await(blobs.list(folder))).stream().sorted(IN_ORDER).toList();
   }
 
-  private CompletableFuture<byte[]> fetch(Entry entry) {
-    return blobs.get(
-        entry.object().name(), 0, Math.toIntExact(entry.object().sizeBytes()), Replay.PATIENT);
+  private CompletableFuture<byte[]> fetch(BlobInfo object) {
+    return blobs.get(object.name(), 0, Math.toIntExact(object.sizeBytes()), Replay.PATIENT);
   }
 }

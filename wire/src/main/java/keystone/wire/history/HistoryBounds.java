@@ -21,7 +21,7 @@ public record HistoryBounds(long start, long frontier, List<Long> released, long
     return new HistoryBounds(
         Math.max(start, other.start),
         Math.max(frontier, other.frontier),
-        released.isEmpty() ? other.released : released,
+        released.size() < other.released.size() ? other.released : released,
         Math.max(inheritedAt, other.inheritedAt));
   }
 

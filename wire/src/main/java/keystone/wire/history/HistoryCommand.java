@@ -104,6 +104,15 @@ public sealed interface HistoryCommand {
     }
   }
 
+  /** Adds to the clusters that have been taken over. It needs the second format level. */
+  record InheritMore(List<Long> clusters) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(13);
+      out.writeList(clusters, (cluster, to) -> to.writeLong(cluster));
+    }
+  }
+
   /** Gives up those clusters' history. */
   record Release() implements HistoryCommand {
     @Override
@@ -163,6 +172,7 @@ public sealed interface HistoryCommand {
       case 10 -> new Pass();
       case 11 -> new OutdateWrites();
       case 12 -> new Reinstate(in.readList(RebuiltCopy.Taken::read), in.readList(Unique::read));
+      case 13 -> new InheritMore(in.readList(ByteReader::readLong));
       default -> throw new FormatException("unknown history command: " + kind);
     };
   }

@@ -1,10 +1,8 @@
-package keystone.bulk.backup;
+package keystone.store.history;
 
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
-import keystone.blob.BlobStore;
-import keystone.blob.Priority;
 import keystone.model.io.ByteReader;
 import keystone.model.io.Level;
 import keystone.wire.directory.Mark;
@@ -22,25 +20,23 @@ import keystone.wire.history.Framed;
  * @param mark a point of the writer's history, at or after its backup. Its size is fixed, since
  *     each worker writes the plan again while others may read it
  */
-record Notice(Mark mark, Set<String> objects) {
+public record Notice(Mark mark, Set<String> objects) {
   private static final int FORMAT = 1;
 
-  static Notice decode(byte[] object, String name) {
+  public static Notice decode(byte[] object, String name) {
     ByteReader in = Framed.open(object, name, FORMAT);
     return new Notice(
         new Mark(in.readLong(), in.readLong()), new HashSet<>(in.readList(ByteReader::readString)));
   }
 
-  void write(BlobStore bucket, String name) {
-    ByteBuffer encoded =
-        Framed.encode(
-            FORMAT,
-            Level.FIRST.number(),
-            out -> {
-              out.writeLong(mark.office());
-              out.writeLong(mark.version());
-              out.writeList(objects, (object, to) -> to.writeString(object));
-            });
-    Copies.await(bucket.put(name, encoded, Priority.DURABILITY));
+  public ByteBuffer encode() {
+    return Framed.encode(
+        FORMAT,
+        Level.FIRST.number(),
+        out -> {
+          out.writeLong(mark.office());
+          out.writeLong(mark.version());
+          out.writeList(objects, (object, to) -> to.writeString(object));
+        });
   }
 }

@@ -1,0 +1,134 @@
+package keystone.bulk.backup;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import keystone.blob.BlobStore;
+import keystone.blob.lease.Markers;
+import keystone.bulk.BulkException;
+import keystone.bulk.Fibers;
+import keystone.bulk.Progress;
+import keystone.bulk.Workers;
+import keystone.model.change.Change;
+import keystone.model.io.FormatException;
+import keystone.runtime.Loop;
+import keystone.store.history.Replay;
+import keystone.store.history.RestorePoint;
+import keystone.store.history.StoredHistory;
+import keystone.store.manifest.Manifest;
+import keystone.store.manifest.SegmentRef;
+import keystone.wire.history.ChangeFile;
+import keystone.wire.history.ChangeFileRef;
+
+/** Finds a point of a bucket's history whose objects are all there (A9). Its methods block. */
+record SoundPoints(BlobStore source, Loop loop, Progress progress) {
+  /**
+   * An upload that came late can leave a description whose objects nothing has kept. An earlier
+   * checkpoint then leads to the same version.
+   *
+   * @param target the cluster that is restored into, or 0
+   */
+  RestorePoint find(PointChoice choice, long target) {
+    try (EndpointList endpoints = new EndpointList(source)) {
+      var _ = endpoints.check();
+    }
+    RestorePoint wanted = Fibers.call(loop, () -> choice.find(new StoredHistory(source), target));
+    for (RestorePoint point = wanted; ; ) {
+      Optional<String> missing = firstMissing(point.checkpoint().objectSizes());
+      if (missing.isEmpty()) {
+        return point;
+      }
+      String lack =
+          "the checkpoint '%s' of %s lacks the object %s"
+              .formatted(
+                  point.checkpoint().name(),
+                  Instant.ofEpochMilli(point.checkpoint().timeMillis()),
+                  missing.get());
+      point =
+          fromEarlierCheckpoint(point)
+              .filter(_ -> choice.checkpoint() == null)
+              .orElseThrow(() -> new BulkException(lack + "."));
+      progress.note("Starting from an earlier checkpoint, since " + lack + ".");
+    }
+  }
+
+  /** Throws unless the changes since the checkpoint are sound, and what they attach is there. */
+  void requireChanges(RestorePoint point) {
+    Map<String, Long> attached = new ConcurrentHashMap<>();
+    List<ChangeFileRef> files = point.files();
+    new Workers(Copies.WORKERS, progress)
+        .forEach(
+            "Checking changes",
+            files.size(),
+            (_, at) -> {
+              ChangeFileRef file = files.get(at);
+              byte[] bytes =
+                  Copies.await(source.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT));
+              try {
+                ChangeFile.read(
+                    file,
+                    bytes,
+                    _ -> true,
+                    part -> {
+                      for (Change change : part.changes()) {
+                        if (change instanceof Change.AttachSegment segment) {
+                          attached.putAll(
+                              new Manifest(0, List.of(SegmentRef.of(segment))).objectSizes());
+                        }
+                      }
+                    });
+              } catch (FormatException e) {
+                throw new BulkException(e.getMessage() + ".", e);
+              }
+            });
+    firstMissing(attached)
+        .ifPresent(name -> {
+          throw new BulkException("the bucket lacks the imported object " + name + ".");
+        });
+  }
+
+  /** Throws unless every page of the checkpoint's objects is sound. */
+  void readThrough(RestorePoint point) {
+    List<Map.Entry<String, Long>> objects =
+        List.copyOf(point.checkpoint().objectSizes().entrySet());
+    try (Passage passage = new Passage()) {
+      new Workers(Copies.WORKERS, progress)
+          .forEach(
+              "Checking",
+              objects.size(),
+              (_, at) ->
+                  passage.check(source, objects.get(at).getKey(), objects.get(at).getValue()));
+    }
+  }
+
+  private Optional<RestorePoint> fromEarlierCheckpoint(RestorePoint point) {
+    return Fibers.call(
+        loop,
+        () ->
+            new StoredHistory(source, entry -> entry.through() < point.checkpoint().version())
+                .endingAt(point.layout(), point.version()));
+  }
+
+  private Optional<String> firstMissing(Map<String, Long> sizes) {
+    List<Map.Entry<String, Long>> objects = List.copyOf(sizes.entrySet());
+    Set<String> missing = new ConcurrentSkipListSet<>();
+    new Workers(Copies.WORKERS, progress)
+        .forEach(
+            "Finding objects",
+            objects.size(),
+            (_, at) -> {
+              Map.Entry<String, Long> object = objects.get(at);
+              if (Copies.await(
+                      Markers.found(
+                          source.get(object.getKey(), object.getValue() - 1, 1, Replay.PATIENT)))
+                  .isEmpty()) {
+                missing.add(object.getKey());
+              }
+            });
+    return missing.stream().findFirst();
+  }
+}

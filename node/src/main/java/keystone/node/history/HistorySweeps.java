@@ -1,0 +1,83 @@
+package keystone.node.history;
+
+import java.time.Duration;
+import java.util.List;
+import keystone.node.upkeep.LateUploads;
+import keystone.runtime.Loop;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryState;
+
+/**
+ * Deletes the descriptions and the parts of the archive that the directory has given up (K3, A10).
+ * An upload may arrive after the sweep that should have found it, so sweeps recur. Call it on the
+ * node's loop only.
+ */
+final class HistorySweeps {
+  private final Loop loop;
+  private final long roundNanos;
+  private final Duty ofDescriptions;
+  private final Duty ofArchive;
+  private long descriptionsDueNanos;
+  private long archiveDueNanos;
+
+  private int ownerEpoch = -1;
+
+  // A new start begins the rounds again. So does a new term, which cannot know what the last had
+  // left.
+  private long start = -1;
+  private long term;
+  private int archiveRoundsLeft;
+
+  HistorySweeps(Loop loop, Duration round) {
+    this.loop = loop;
+    roundNanos = round.toNanos();
+    ofDescriptions = new Duty(loop);
+    ofArchive = new Duty(loop);
+    descriptionsDueNanos = loop.nowNanos();
+    archiveDueNanos = loop.nowNanos();
+  }
+
+  /** Takes the version of the checkpoint whose description this node may be uploading, or 0. */
+  void takeTurn(Coordinator turn, long describing) {
+    if (turn.state().checkpoints().stream().anyMatch(Checkpoint::isDropped)
+        || ownerEpoch != turn.layout().ownerEpoch()
+        || loop.nowNanos() - descriptionsDueNanos >= 0) {
+      ofDescriptions.startIfIdle(() -> sweepDescriptions(turn, describing));
+    }
+    HistoryState.Archive archive = turn.state().archive();
+    if (start != archive.start() || term != turn.image().placement(0).term()) {
+      start = archive.start();
+      term = turn.image().placement(0).term();
+      archiveRoundsLeft = LateUploads.ROUNDS + 1;
+    }
+    if (archive.swept() < start
+        || (archiveRoundsLeft > 0 && loop.nowNanos() - archiveDueNanos >= 0)) {
+      ofArchive.startIfIdle(() -> sweepArchive(turn));
+    }
+  }
+
+  /** Also ends the pins of dropped checkpoints, once no restore can find them. */
+  private void sweepDescriptions(Coordinator turn, long describing) {
+    int epoch = turn.layout().ownerEpoch();
+    List<Checkpoint> listed = turn.state().listed();
+    turn.delete(
+        turn.layout().descriptionFolder(),
+        entry ->
+            (entry.layout().ownerEpoch() == epoch
+                    ? entry.through() <= turn.now().version()
+                    : entry.layout().ownerEpoch() < epoch)
+                && listed.stream().noneMatch(entry::isOf));
+    turn.state().checkpoints().stream()
+        .filter(each -> each.isDropped() && each.version() != describing)
+        .forEach(each -> turn.log(new HistoryCommand.Forget(each.version(), each.name())));
+    ownerEpoch = epoch;
+    descriptionsDueNanos = loop.nowNanos() + roundNanos;
+  }
+
+  private void sweepArchive(Coordinator turn) {
+    Epochs.sweep(turn);
+    archiveRoundsLeft--;
+    archiveDueNanos = loop.nowNanos() + roundNanos;
+  }
+}
