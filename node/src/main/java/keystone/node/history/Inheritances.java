@@ -71,9 +71,10 @@ final class Inheritances {
    * Release 0.3.0 left out the clusters from which a backup's own cluster had been restored. The
    * record goes first, so that a later run finds those that this one has claimed.
    */
-  void addForgotten(Coordinator turn) {
+  void addForgotten(Coordinator turn, List<Manifest> manifests) {
+    List<String> inUse = manifests.stream().flatMap(each -> each.objectNames().stream()).toList();
     long own = turn.image().clusterId();
-    for (long cluster : new Strays(blobs, own).abandonedClusters()) {
+    for (long cluster : new Strays(blobs, own).forgottenClusters(inUse)) {
       mark(HistoryLayout.heir(own, cluster));
     }
     List<Long> forgotten = new ArrayList<>(new StoredHistory(blobs).sourcesOf(own));

@@ -138,14 +138,18 @@ public final class NodeHistory {
       turnDueNanos = node.loop().nowNanos() + schedule.settings().epoch().toNanos();
     }
     if (mayBeUnlogged) {
-      List<Manifest> manifests = new ArrayList<>();
-      primaries.forEach(primary -> manifests.add(primary.copy().data().manifest()));
       inheriting.startIfIdle(
-          () -> inheritances.finishRestore(HistoryUploads.layoutOf(agent.image()), manifests));
+          () -> inheritances.finishRestore(HistoryUploads.layoutOf(agent.image()), manifests()));
     }
     if (coordinates()) {
       looking.startIfIdle(this::takeTurn);
     }
+  }
+
+  private List<Manifest> manifests() {
+    List<Manifest> manifests = new ArrayList<>();
+    primaries.forEach(primary -> manifests.add(primary.copy().data().manifest()));
+    return manifests;
   }
 
   private boolean takesPart() {
@@ -180,7 +184,7 @@ public final class NodeHistory {
         });
     sweeps.takeTurn(turn, describing.isRunning() ? describedVersion : 0);
     if (inheritances.mayLackClusters(turn)) {
-      inheriting.startIfIdle(() -> inheritances.addForgotten(turn));
+      inheriting.startIfIdle(() -> inheritances.addForgotten(turn, manifests()));
     }
   }
 }

@@ -265,7 +265,7 @@ public final class Erasure {
       return ofStore;
     }
     String finding =
-        "The bucket has %d objects that may be left from this cluster's restore in place, such as %s. The cluster does not own their folders. It takes them over after 'keystone admin finalize', unless another cluster has backups there."
+        "The bucket has %d objects that may be left from this cluster's restore in place, such as %s. The cluster does not own their folders. See 'What the store keeps' in docs/erasure.md."
             .formatted(strays.size(), strays.first());
     return new BucketResidue(
         Stream.concat(ofStore.kept().stream(), Stream.of(finding)).toList(), ofStore.unknown());

@@ -1,5 +1,6 @@
 package keystone.store.history;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -52,23 +53,31 @@ public final class Strays {
   }
 
   /**
-   * The clusters of those folders, unless something other than this cluster's family may use one.
+   * The clusters of those folders that the graph is known to have used, unless another may use them
+   * too.
+   *
+   * @param inUse some objects of the graph, beside those that its family's descriptions name
    */
-  public Set<Long> abandonedClusters() {
+  public Set<Long> forgottenClusters(Collection<String> inUse) {
     Set<Long> found = BucketLayout.clustersOf(unclaimed);
     found.removeAll(
         clustersOf(
             name -> HistoryLayout.isDescription(name) || name.startsWith(HistoryLayout.NOTICES)));
     Set<Long> family = history.family(own);
-    found.removeAll(family);
     if (found.isEmpty() || !family.containsAll(clustersOf(HistoryLayout::isHeir))) {
       return Set.of();
     }
+    Set<Long> used = BucketLayout.clustersOf(inUse);
     history.forEachReadable((cluster, description) -> {
-      if (!family.contains(cluster)) {
-        found.removeAll(BucketLayout.clustersOf(description.objectSizes().keySet()));
+      Set<Long> named = BucketLayout.clustersOf(description.objectSizes().keySet());
+      if (family.contains(cluster)) {
+        used.addAll(named);
+      } else {
+        found.removeAll(named);
       }
     });
+    found.retainAll(used);
+    found.remove(own);
     return found;
   }
 
