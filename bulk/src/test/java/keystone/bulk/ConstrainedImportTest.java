@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.model.catalog.ConstraintType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import is held to constraints of existence and type, and to those on edges. */
@@ -25,6 +28,21 @@ class ConstrainedImportTest extends ImportFixture {
     nodes("A=" + file("a.csv", "id\n1\n"));
     edges("T:A:A=" + file("t.csv", "from,to,ref\n1,1,x\n"));
     assertRefusal().contains("line 2, column ref", "STRING, and not INTEGER");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INTEGER, '', 5, 1", "FLOAT, 5, 5.5, 1", "FLOAT, 5, 5.5, 2"})
+  void rowsAreJudgedByTheTypeOfTheirWholeColumn(
+      String required, String early, String late, int processes) throws IOException {
+    cluster.declare(
+        new ConstraintType(ConstraintType.Kind.TYPE, false, List.of(required)), "A", "n");
+    parts = processes;
+    String rows =
+        IntStream.range(0, 60_000)
+            .mapToObj(id -> id + "," + (id < 50_000 ? early : late) + "\n")
+            .collect(Collectors.joining());
+    nodes("A=" + file("a.csv", "id,n\n" + rows));
+    assertThat(load().vertices()).isEqualTo(60_000);
   }
 
   @ParameterizedTest

@@ -74,22 +74,28 @@ final class FileScan<L extends Layout> {
   }
 
   void run(Workers workers, Sink<L> sink) throws IOException {
-    readAll(workers, sink);
-    if (settle(true)) {
+    if (!readAll(workers, sink)) {
       sink.restart();
-      if (!readAll(workers, sink) || settle(true)) {
+      if (!readAll(workers, sink)) {
         throw new IOException("an input file changed while it was being read");
       }
     }
   }
 
-  /** Returns whether the sink got every row. */
+  /**
+   * Returns whether the sink got every row with its right types. What it objects to counts only
+   * then.
+   */
   private boolean readAll(Workers workers, Sink<L> sink) throws IOException {
     Problems problems = new Problems();
+    Problems objections = new Problems();
     AtomicBoolean typesHold = new AtomicBoolean(true);
     try (FileQueue queue = new FileQueue(files, shares, workers.count(), memoryBytes)) {
       workers.drain(worker -> {
-        FileQueue.Work work = problems.isFull() ? null : queue.next(worker);
+        FileQueue.Work work =
+            problems.isFull() || (objections.isFull() && inferred.isEmpty())
+                ? null
+                : queue.next(worker);
         if (work == null) {
           return false;
         }
@@ -99,8 +105,8 @@ final class FileScan<L extends Layout> {
           Batch batch = work.chunk().parse(layout.cells().types(), problems);
           if (!batch.usable()) {
             typesHold.set(false);
-          } else if (typesHold.get()) {
-            sink.accept(worker, layout, batch, problems);
+          } else if (typesHold.get() && !objections.isFull()) {
+            sink.accept(worker, layout, batch, objections);
             sink.spill().writeIfFull(worker);
           }
           return true;
@@ -109,11 +115,17 @@ final class FileScan<L extends Layout> {
         }
       });
     }
-    problems.pool(crew).throwIfAny("Those rows cannot be read.");
+    problems.pool(crew);
+    objections.pool(crew);
     crew.pool(
         out -> inferred.forEach(type -> type.writeCounts(out)),
         in -> inferred.forEach(type -> type.addCounts(in)));
-    return typesHold.get();
+    boolean guessedRight = !settle(problems.count() == 0);
+    if (guessedRight) {
+      problems.addAll(objections);
+    }
+    problems.throwIfAny("Those rows cannot be read.");
+    return guessedRight && typesHold.get();
   }
 
   private boolean settle(boolean whole) {

@@ -75,6 +75,12 @@ public final class Problems {
     return this;
   }
 
+  /** The others must have no more callers. */
+  public synchronized void addAll(Problems others) {
+    count += others.count - others.first.size();
+    others.first.forEach(this::keep);
+  }
+
   /** Fails if there is any problem, listing them above the conclusion. */
   public void throwIfAny(String conclusion) {
     if (count() > 0) {
