@@ -34,6 +34,16 @@
       <artifactId>hardwood-core</artifactId>
       <version>1.0.1.Final</version>
     </dependency>
+    <!-- For the schema that Arrow leaves in a Parquet file's footer. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
     <!-- Hardwood only reads. This brings Apache's writer, with stand-ins for what it wants of Hadoop. -->
     <dependency>
       <groupId>blue.strategic.parquet</groupId>

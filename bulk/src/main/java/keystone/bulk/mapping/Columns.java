@@ -178,10 +178,10 @@ final class Columns {
     if (property.owner().isEmpty()) {
       // Its rows are of many labels or types, and what one of them holds says nothing of another.
       SeenTypes alone = new SeenTypes(property.name(), field.name());
-      return header.file().isTyped() ? new OwnType(alone) : ScalarType.STRING;
+      return header.file().isTyped(field.index()) ? new OwnType(alone) : ScalarType.STRING;
     }
     SeenTypes seenTypes = propertyTypes.ofUndeclared(property, field.name());
-    if (header.file().isTyped()) {
+    if (header.file().isTyped(field.index())) {
       return new OwnType(seenTypes);
     }
     if (header.isAnnotated()) {

@@ -62,12 +62,18 @@ final class KeyColumn {
     return first;
   }
 
-  /** A column whose name has the better claim, as account_id has in name,account_id. */
+  /** A column with the better claim, as account_id has in name,account_id, or pandas' index has. */
   private @Nullable Field betterThan(Field first) {
     return header.fields().stream()
-        .filter(field -> claimOf(field) > claimOf(first) && ColumnNames.endsInId(field.name()))
+        .filter(field ->
+            (claimOf(field) > claimOf(first) && ColumnNames.endsInId(field.name()))
+                || (isIndex(field) && !isIndex(first)))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isIndex(Field field) {
+    return header.file().isIndex(field.heading());
   }
 
   private int claimOf(Field field) {

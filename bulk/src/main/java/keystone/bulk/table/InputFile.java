@@ -27,6 +27,8 @@ public final class InputFile {
   private final CsvTable.@Nullable Format inherited;
   private final List<String> header;
   private final CsvTable.@Nullable Format format;
+  private final List<String> indexNames;
+  private final int typedColumns;
   private final long estimatedBytes;
   private final long bufferBytes;
   private @Nullable List<ParquetSpan> spans;
@@ -44,7 +46,10 @@ public final class InputFile {
       this.header = table.header();
       this.bufferBytes = table.bufferBytes();
       this.format = table instanceof CsvTable csv ? csv.format() : null;
-      this.spans = table instanceof ParquetTable parquet ? parquet.spans() : null;
+      ParquetTable parquet = table instanceof ParquetTable typed ? typed : null;
+      this.spans = parquet == null ? null : parquet.spans();
+      this.indexNames = parquet == null ? List.of() : parquet.indexNames();
+      this.typedColumns = parquet == null ? 0 : parquet.typedColumns();
     } catch (IOException e) {
       throw unreadable(path, e);
     }
@@ -119,6 +124,16 @@ public final class InputFile {
   /** Whether its columns have types of their own. */
   public boolean isTyped() {
     return endsWith(".parquet");
+  }
+
+  /** Whether this column has. One that comes from the name of a folder has none. */
+  public boolean isTyped(int column) {
+    return column < typedColumns;
+  }
+
+  /** Whether the file's writer says that this column identifies the rows. */
+  public boolean isIndex(String heading) {
+    return indexNames.contains(heading);
   }
 
   public Table open() {

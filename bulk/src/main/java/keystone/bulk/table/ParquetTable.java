@@ -1,14 +1,15 @@
 package keystone.bulk.table;
 
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import keystone.bulk.BulkException;
@@ -20,8 +21,11 @@ final class ParquetTable implements Table {
 
   private final String name;
   private final ParquetFileReader file;
-  private final List<String> header;
+  private final List<String> header = new ArrayList<>();
+  private final List<String> indexNames;
+  private final int typedColumns;
   private final ParquetValues[] values;
+  private final List<ImpliedColumn> implied = new ArrayList<>();
   private final List<ParquetSpan> spans;
   private int nextSpan;
   private @Nullable RowReader rows;
@@ -39,25 +43,55 @@ final class ParquetTable implements Table {
           known != null
               ? known
               : ParquetSpan.of(file.getFileMetaData().rowGroups(), file.getFileSchema(), bytes);
-      header =
-          List.copyOf(
-              file.getFileSchema().getRootNode().children().stream()
-                  .map(SchemaNode::name)
-                  .toList());
-      values = new ParquetValues[header.size()];
-      Arrays.fill(values, ParquetValues.of(null, file.getFileMetaData(), nullTexts));
-      for (ColumnSchema column : file.getFileSchema().getColumns()) {
-        values[header.indexOf(column.fieldPath().elements().getFirst())] =
-            ParquetValues.of(column, file.getFileMetaData(), nullTexts);
-      }
+      FileMetaData footer = file.getFileMetaData();
+      PandasFooter pandas = new PandasFooter(footer.keyValueMetadata());
+      indexNames = pandas.indexNames();
+      file.getFileSchema()
+          .getRootNode()
+          .children()
+          .forEach(column -> header.add(Objects.requireNonNull(column.name())));
+      values = valuesOf(footer, pandas, nullTexts);
+      pandas.ranges(footer.numRows()).forEach(this::addUnlessStored);
+      typedColumns = header.size();
+      ImpliedColumn.ofFolders(path, nullTexts).forEach(this::addUnlessStored);
     } catch (IOException | RuntimeException e) {
       throw unreadable(name, e);
+    }
+  }
+
+  private ParquetValues[] valuesOf(
+      FileMetaData footer, PandasFooter pandas, Set<String> nullTexts) {
+    Map<String, ColumnNote> notes = ArrowFooter.notes(footer.keyValueMetadata());
+    notes.putAll(pandas.notes());
+    ParquetValues[] stored = new ParquetValues[header.size()];
+    Arrays.fill(stored, ParquetValues.of(null, null, footer, nullTexts));
+    for (ColumnSchema column : file.getFileSchema().getColumns()) {
+      String heading = column.fieldPath().elements().getFirst();
+      stored[header.indexOf(heading)] =
+          ParquetValues.of(column, notes.get(heading), footer, nullTexts);
+    }
+    return stored;
+  }
+
+  private void addUnlessStored(ImpliedColumn column) {
+    if (!header.contains(column.name())) {
+      header.add(column.name());
+      implied.add(column);
     }
   }
 
   @Override
   public List<String> header() {
     return header;
+  }
+
+  List<String> indexNames() {
+    return indexNames;
+  }
+
+  /** The others come from the names of folders. */
+  int typedColumns() {
+    return typedColumns;
   }
 
   List<ParquetSpan> spans() {
@@ -77,7 +111,10 @@ final class ParquetTable implements Table {
         reader.next();
         for (int column = 0; column < header.size(); column++) {
           int at = column;
-          cells.add(values[at].detach(() -> reader.getValue(at), () -> reader.getRawValue(at)));
+          cells.add(
+              at < values.length
+                  ? values[at].detach(() -> reader.getValue(at), () -> reader.getRawValue(at))
+                  : implied.get(at - values.length).values().apply(rowsRead));
           lengthChars += lengthOf(cells.getLast());
         }
       }

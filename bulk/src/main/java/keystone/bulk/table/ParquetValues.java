@@ -10,10 +10,13 @@ import dev.hardwood.schema.ColumnSchema;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.Objects;
@@ -32,9 +35,14 @@ record ParquetValues(
     boolean int96,
     boolean largestIsInfinite,
     @Nullable LegacyCalendar calendar,
+    @Nullable ColumnNote note,
     Set<String> nullTexts) {
   /** For a column of single values or of lists, or with null for a group that has no column. */
-  static ParquetValues of(@Nullable ColumnSchema column, FileMetaData file, Set<String> nullTexts) {
+  static ParquetValues of(
+      @Nullable ColumnSchema column,
+      @Nullable ColumnNote note,
+      FileMetaData file,
+      Set<String> nullTexts) {
     LogicalType type = column == null ? null : column.logicalType();
     String writer = Objects.requireNonNullElse(file.createdBy(), "");
     // Arrow has no time with a zone, and for years marked its local ones as being in UTC.
@@ -50,6 +58,7 @@ record ParquetValues(
         int96,
         !nanos || writer.startsWith("DuckDB"),
         LegacyCalendar.of(file.keyValueMetadata(), writer, int96),
+        note,
         nullTexts);
   }
 
@@ -61,7 +70,17 @@ record ParquetValues(
    */
   @Nullable Object detach(Supplier<@Nullable Object> decoded, Supplier<@Nullable Object> raw) {
     try {
+      // fastparquet passes durations off as times of day, which the reader may fail to decode.
+      if (note instanceof ColumnNote.Durations(ChronoUnit unit)
+          && raw.get() instanceof Long count) {
+        Duration duration = Duration.of(count, unit);
+        return CypherDuration.of(0, 0, duration.toSeconds(), duration.toNanosPart());
+      }
       Object value = decoded.get();
+      if (value != null && note instanceof ColumnNote.Unreadable(String reason)) {
+        return new BadCell(
+            reason + ". Write it as text, or leave it out with --type COLUMN=ignore");
+      }
       String marker = value instanceof Temporal ? markerOf(raw.get()) : null;
       if (marker == null) {
         return convert(value, raw);
@@ -98,11 +117,15 @@ record ParquetValues(
           unsigned && number < 0 ? new BigDecimal(Long.toUnsignedString(number)) : value;
       case Integer number -> unsigned ? Integer.toUnsignedLong(number) : number.longValue();
       case Short _, Byte _ -> ((Number) value).longValue();
-      // By way of its digits, so that 0.1 is 0.1, as it would be in a CSV file.
-      case Float number -> Double.valueOf(number.toString());
+      // A fraction goes by way of its digits, so that 0.1 is 0.1, as it would be in a CSV file.
+      case Float number ->
+          number == Math.rint(number)
+              ? number.doubleValue()
+              : Double.parseDouble(number.toString());
       case byte[] stored when int96 -> convert(LogicalTypeConverter.int96ToInstant(stored), raw);
       case Instant instant ->
-          (calendar == null ? instant : calendar.rebase(instant)).atZone(ZoneOffset.UTC);
+          (calendar == null ? instant : calendar.rebase(instant))
+              .atZone(note instanceof ColumnNote.Zone(ZoneId zone) ? zone : ZoneOffset.UTC);
       case LocalDate date when calendar != null -> calendar.rebase(date);
       case LocalTime time when timesInUtc -> time.atOffset(ZoneOffset.UTC);
       case UUID id -> id.toString();
