@@ -79,6 +79,7 @@ public final class SimDisk implements Disk {
 
   /** Closing it zeroes its memory, which fails the checksums of whoever still reads it. */
   @Override
+  @SuppressWarnings("MustBeClosedChecker") // The space closes its arena.
   public SwapSpace newSwapSpace() {
     Arena lifetime = Arena.ofConfined();
     return new SwapSpace() {
