@@ -141,8 +141,9 @@ final class Adoption {
     String restoring = historyOf(layout).restoring(graph.source, graph.version);
     mark(blobs, restoring);
     Catalog.Fence everything =
-        session.call(
-            cluster -> cluster.adoptCatalog(graph.catalog, firstId(graph.nextId, vouched)));
+        session.call(cluster ->
+            cluster.adoptCatalog(
+                graph.catalog.restoredInto(cluster.catalog()), firstId(graph.nextId, vouched)));
     long version;
     try {
       beforeAttach.run();

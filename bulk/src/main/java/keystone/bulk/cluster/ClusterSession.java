@@ -33,9 +33,9 @@ import keystone.wire.netty.NettyNetwork;
 public final class ClusterSession implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
 
-  private final NettyLoop home = new NettyLoop("session");
-  private final NettyLoop loop = new NettyLoop("cluster");
-  private final Network network = new NettyNetwork(loop);
+  private final Loop home;
+  private final Loop loop;
+  private final Network network;
   private final List<Address> directory;
   private final ProxyCore core;
   private final ProxyLoop proxyLoop;
@@ -43,13 +43,26 @@ public final class ClusterSession implements AutoCloseable {
   private final HistoryClient history;
 
   public ClusterSession(List<Address> directory) {
+    this(directory, new NettyLoop("session"), new NettyLoop("cluster"), NettyNetwork::new);
+  }
+
+  /** A session on a simulated process, whose loop must take tasks from any thread. */
+  public ClusterSession(List<Address> directory, Loop loop, Network network) {
+    this(directory, loop, loop, _ -> network);
+  }
+
+  private <L extends Loop> ClusterSession(
+      List<Address> directory, L home, L loop, Function<L, Network> networks) {
+    this.home = home;
+    this.loop = loop;
+    network = networks.apply(loop);
     this.directory = directory;
     core =
         on(
             home,
             () ->
                 new ProxyCore(
-                    home, new NettyNetwork(home), directory, null, TransactionLimits.DEFAULT));
+                    home, networks.apply(home), directory, null, TransactionLimits.DEFAULT));
     proxyLoop = on(loop, () -> core.newLoop(loop, network));
     admin = on(loop, () -> new AdminClient(loop, network, directory));
     history = on(loop, () -> new HistoryClient(loop, network, directory, core::clusterId));
@@ -126,7 +139,7 @@ public final class ClusterSession implements AutoCloseable {
 
   @Override
   public void close() {
-    loop.close();
+    stop(loop);
     on(
         home,
         () -> {
@@ -135,14 +148,20 @@ public final class ClusterSession implements AutoCloseable {
           Fiber.giveWay();
           return true;
         });
-    home.close();
+    stop(home);
+  }
+
+  private static void stop(Loop loop) {
+    if (loop instanceof NettyLoop thread) {
+      thread.close();
+    }
   }
 
   private ClusterStatus ask(AdminCommand command) {
     return on(loop, () -> Fiber.await(admin.call(command, REPLY_TIMEOUT)));
   }
 
-  private static <T> T on(NettyLoop where, Supplier<T> work) {
+  private static <T> T on(Loop where, Supplier<T> work) {
     try {
       return Fiber.submit(where, work).join();
     } catch (CompletionException e) {

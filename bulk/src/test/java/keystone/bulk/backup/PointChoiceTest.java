@@ -64,13 +64,40 @@ final class PointChoiceTest {
     assertThat(find(Instant.ofEpochMilli(2_500), null)).isEqualTo(500);
   }
 
+  @Test
+  void anUnrelatedClusterIsNotTakenForOneThatLacksTheTimeOrTheName() {
+    HistoryLayout present = new HistoryLayout(0xc, 0);
+    checkpoint(present, "other", 30, 9_000);
+
+    assertThatThrownBy(() -> find(Instant.ofEpochMilli(1_500), null))
+        .hasMessageContaining("several clusters");
+    mark(HEIR.restoreEnded(25));
+    assertThatThrownBy(
+            () -> new PointChoice(Instant.MAX, "c", null).find(new StoredHistory(blobs), 0))
+        .hasMessageContaining("several clusters");
+  }
+
+  @Test
+  void backupsFromBothSidesOfAHandOverHaveNoLatest() {
+    checkpoint(new HistoryLayout(0xc, 0), "backup:", 50, 9_000);
+    checkpoint(new HistoryLayout(0xc, 1), "backup:", 40, 8_000);
+
+    assertThatThrownBy(() -> find(Instant.MAX, 0xcL)).hasMessageContaining("several copies");
+    assertThat(find(Instant.ofEpochMilli(8_000), 0xcL)).isEqualTo(40);
+    assertThat(find(Instant.ofEpochMilli(9_000), 0xcL)).isEqualTo(50);
+  }
+
   private long find(Instant time, @Nullable Long cluster) {
     return new PointChoice(time, null, cluster).find(new StoredHistory(blobs), 0).version();
   }
 
   private void checkpoint(HistoryLayout layout, long version, long timeMillis) {
+    checkpoint(layout, "c", version, timeMillis);
+  }
+
+  private void checkpoint(HistoryLayout layout, String name, long version, long timeMillis) {
     Checkpoint checkpoint =
-        new Checkpoint(version, "c", Checkpoint.Stage.READY, true, 0, timeMillis, 0, 0);
+        new Checkpoint(version, name, Checkpoint.Stage.READY, true, 0, timeMillis, 0, 0);
     blobs
         .put(
             layout.description(version, timeMillis, 7),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
@@ -60,6 +61,30 @@ public record AccessPolicy(
 
   public AccessPolicy withAudited(Privilege rule, boolean present) {
     return new AccessPolicy(roles, providers, with(audited, rule, present));
+  }
+
+  /** This one, with all that another has added to the initial one. */
+  public AccessPolicy withAdditionsOf(AccessPolicy other) {
+    AccessPolicy joined = this;
+    for (Role added : other.roles) {
+      Role empty = new Role(added.name(), List.of(), List.of());
+      Role role = Objects.requireNonNullElse(role(added.name()), added);
+      Role initial = Objects.requireNonNullElse(INITIAL.role(added.name()), empty);
+      for (Privilege grant : added.granted()) {
+        role = initial.granted().contains(grant) ? role : role.with(grant, false, true);
+      }
+      for (Privilege denial : added.denied()) {
+        role = role.with(denial, true, true);
+      }
+      joined = joined.withRole(role.name(), role);
+    }
+    for (IdentityProvider provider : other.providers) {
+      joined = joined.withProvider(provider.name(), provider);
+    }
+    for (Privilege rule : other.audited) {
+      joined = joined.withAudited(rule, true);
+    }
+    return joined;
   }
 
   /** A list that has an item once, or not at all. */

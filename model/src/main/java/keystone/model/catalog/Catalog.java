@@ -392,6 +392,35 @@ public record Catalog(
         access);
   }
 
+  /**
+   * A backup's catalog, as a cluster adopts it. If it has no users, the cluster's stay, with their
+   * roles and rules.
+   */
+  public Catalog restoredInto(Catalog cluster) {
+    if (!users.isEmpty()
+        || (cluster.users.isEmpty() && cluster.access.equals(AccessPolicy.INITIAL))) {
+      return this;
+    }
+    return new Catalog(
+        version,
+        fenceVersion,
+        labels,
+        types,
+        properties,
+        keys,
+        timeProperties,
+        fences,
+        indexes,
+        uniques,
+        cluster.users,
+        cluster.teams,
+        idSecret,
+        locks,
+        fenceHistory,
+        feed,
+        access.withAdditionsOf(cluster.access));
+  }
+
   public static Catalog read(ByteReader in) {
     return CatalogFormat.read(in);
   }

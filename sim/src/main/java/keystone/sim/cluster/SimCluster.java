@@ -95,7 +95,7 @@ public final class SimCluster {
   private final Map<String, Booted> booted = new HashMap<>();
   private final Map<String, SimDisk> cacheDisks = new HashMap<>();
   private final Set<Machine> misconfigured = new HashSet<>();
-  private final MemoryBlobStore blobs;
+  private MemoryBlobStore blobs;
   private final AdminClient operator;
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
   private double blobErrorRate;
@@ -167,6 +167,12 @@ public final class SimCluster {
 
   public MemoryBlobStore bucket() {
     return blobs;
+  }
+
+  /** Gives it a bucket that other clusters may use too. Call it before the nodes start. */
+  public void useBucket(MemoryBlobStore shared) {
+    blobs = shared;
+    observer.watchObjects(shared::names);
   }
 
   public MemoryLogGroup consensus() {

@@ -175,7 +175,8 @@ public final class StoredHistory {
   public Optional<RestorePoint> at(long cluster, Instant time) {
     return points(cluster).reversed().stream()
         .filter(point -> !Instant.ofEpochMilli(point.timeMillis()).isAfter(time))
-        .findFirst()
+        // A point's own time means it, although a later owner epoch may have begun before.
+        .max(Comparator.comparing(point -> Instant.ofEpochMilli(point.timeMillis()).equals(time)))
         .map(end ->
             reach(
                 checkpointsOf(cluster).stream()

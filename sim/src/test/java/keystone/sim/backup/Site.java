@@ -1,0 +1,266 @@
+package keystone.sim.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import keystone.blob.BlobStore;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.lease.Markers;
+import keystone.bulk.Progress;
+import keystone.bulk.backup.BucketBackup;
+import keystone.bulk.backup.HistoryRestore;
+import keystone.bulk.backup.PinnedGraph;
+import keystone.bulk.backup.PointChoice;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.directory.client.HistoryClient;
+import keystone.directory.client.HistoryErasure;
+import keystone.model.catalog.Catalog;
+import keystone.node.history.Rebuild;
+import keystone.node.replica.HistorySettings;
+import keystone.node.replica.NodeSettings;
+import keystone.node.upkeep.ErasurePoll;
+import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
+import keystone.sim.Scenario;
+import keystone.sim.check.Observer;
+import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.SimCluster;
+import keystone.sim.cluster.Statements;
+import keystone.simkit.SimProcess;
+import keystone.simkit.Simulation;
+import keystone.store.StoreSettings;
+import keystone.store.history.RestorePoint;
+import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.OwnerRecord;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
+import keystone.wire.storage.BucketResidue;
+
+/** One cluster of an {@link Estate}, with what its operator can do to it. */
+final class Site {
+  private static final NodeSettings SETTINGS =
+      NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null));
+  private static final int PARTITIONS = 2;
+  private static final int PATIENCE_SECONDS = 300;
+
+  final MemoryBlobStore bucket;
+  private final Estate estate;
+  private final Simulation simulation;
+  private final Observer observer = Observer.withoutChecks();
+  private final List<Statements> proxies = new ArrayList<>();
+  private final SimCluster cluster;
+  private final SimProcess watcher;
+  private final HistoryClient directory;
+  private int commands;
+
+  Site(Estate estate, long seed, MemoryBlobStore bucket) {
+    this.estate = estate;
+    this.bucket = bucket;
+    simulation = estate.newSimulation(seed);
+    cluster =
+        new SimCluster(
+            simulation,
+            new Scenario(3, 0, PARTITIONS, 1, false, List.of()),
+            SETTINGS,
+            observer,
+            (process, database) -> proxies.add(new Statements(process, database)));
+    cluster.useBucket(bucket);
+    watcher = simulation.newProcess("watcher");
+    directory = new HistoryClient(watcher, watcher, cluster.directoryAddresses(), () -> 0);
+    cluster.machines().forEach(Machine::start);
+    until(this::isWhole);
+  }
+
+  long id() {
+    return observer.image().clusterId();
+  }
+
+  int ownerEpoch() {
+    return observer.image().ownerRecord().ownerEpoch();
+  }
+
+  Catalog catalog() {
+    return observer.image().catalog();
+  }
+
+  HistoryState history() {
+    CompletableFuture<HistoryReply> reply =
+        Fiber.submit(watcher, () -> HistoryClient.repeat(directory::look, _ -> true, () -> {}));
+    until(reply::isDone);
+    return reply.join().state();
+  }
+
+  /** Returns the first column. */
+  List<Object> run(String statement) {
+    Statements proxy = proxies.getFirst();
+    CompletableFuture<List<Object>> rows =
+        Fiber.submit(proxy.process(), () -> proxy.run(statement, Map.of()));
+    until(rows::isDone);
+    return rows.join();
+  }
+
+  List<String> objectsInUse() {
+    return pinnedObjects(_ -> true);
+  }
+
+  /** A cache may still hold what the bucket has lost. */
+  List<String> missingObjects() {
+    return pinnedObjects(name -> bucket.list(name).join().isEmpty());
+  }
+
+  private List<String> pinnedObjects(Predicate<String> whilePinned) {
+    return command(session ->
+        PinnedGraph.read(
+            session,
+            Progress.SILENT,
+            graph ->
+                graph.manifests().stream()
+                    .flatMap(each -> each.objectNames().stream())
+                    .filter(whilePinned)
+                    .toList()));
+  }
+
+  BucketBackup.Result backUp(BlobStore target, String name, int workers, int keep) {
+    return command(session ->
+        BucketBackup.of(session, bucket, target, Progress.SILENT)
+            .run(name, new BucketBackup.Share(0, workers), keep));
+  }
+
+  void restoreByCopy(BlobStore source, PointChoice choice) {
+    restore(
+        source,
+        choice,
+        (restore, session) -> restore.copyInto(session, bucket, now(session), false));
+  }
+
+  /** Takes the cluster's bucket, as the command sees it. */
+  void restoreInPlace(BlobStore view, PointChoice choice) {
+    restore(
+        view,
+        choice,
+        (restore, session) ->
+            restore.inPlace(session, other -> mark(session, other), false, now(session), false));
+  }
+
+  void takeBucket() {
+    OwnerRecord next = command(session -> mark(session, session.bucketLayout().clusterId()));
+    cluster.order(new AdminCommand.TakeBucket(next.ownerEpoch(), next.token()));
+    until(() -> ownerEpoch() == next.ownerEpoch() && isWhole());
+  }
+
+  void loseDisksAndRebuild() {
+    for (Machine node : cluster.storage()) {
+      node.losePower();
+      node.swapDisk(simulation.newDisk());
+      node.start();
+    }
+    estate.runFor(Duration.ofSeconds(3));
+    command(session ->
+        session.call(_ -> {
+          Rebuild rebuild =
+              new Rebuild(
+                  session.loop(),
+                  session.network(),
+                  session.history(),
+                  bucket.through(session.loop()),
+                  StoreSettings.withMemory(1 << 20));
+          rebuild.apply(rebuild.plan().orElseThrow());
+          return true;
+        }));
+    until(this::isWhole);
+  }
+
+  BucketResidue erase() {
+    return command(session ->
+        session.call(administration -> {
+          HistoryErasure history = new HistoryErasure(session.history(), _ -> {});
+          history.begin();
+          long version = administration.readPinned(pinned -> pinned.version());
+          administration.leaseIds(0);
+          ErasurePoll poll =
+              new ErasurePoll(session.network(), administration::image, version, Set.of());
+          poll.awaitRewrites(_ -> {});
+          var _ = history.renew(version);
+          poll.run(_ -> {});
+          history.finish();
+          return poll.residue();
+        }));
+  }
+
+  /** Loses every machine. */
+  void lose() {
+    estate.remove(simulation);
+  }
+
+  void until(BooleanSupplier condition) {
+    long endNanos = simulation.nowNanos() + Duration.ofSeconds(PATIENCE_SECONDS).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.nowNanos()).as("the simulated time").isLessThan(endNanos);
+      estate.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  private boolean isWhole() {
+    List<Checkpoint> scheduled = history().scheduled();
+    return cluster.isFullyReplicated()
+        && !proxies.isEmpty()
+        && !scheduled.isEmpty()
+        && scheduled.getLast().isReady()
+        && scheduled.getLast().ownerEpoch() == ownerEpoch();
+  }
+
+  /** Writes the markers of a takeover, and waits for the leases to end (B5). */
+  private OwnerRecord mark(ClusterSession session, long clusterId) {
+    Markers markers = new Markers(bucket, clusterId);
+    OwnerRecord next =
+        session.ownerRecord().takenOver(markers.latestOwnerEpoch().join() + 1, clusterId);
+    session.run(_ -> {
+      do {
+        markers.write(next).join();
+        Fiber.sleep(SETTINGS.bucketLease().toNanos());
+      } while (!markers.judge(next).join().permitsWrites());
+    });
+    return next;
+  }
+
+  private void restore(
+      BlobStore source,
+      PointChoice choice,
+      BiFunction<HistoryRestore, ClusterSession, RestorePoint> how) {
+    command(session -> {
+      try (HistoryRestore restore = new HistoryRestore(source, choice, Progress.SILENT)) {
+        return how.apply(restore, session);
+      }
+    });
+  }
+
+  private static Instant now(ClusterSession session) {
+    return Instant.ofEpochMilli(session.call(_ -> session.loop().epochMillis()));
+  }
+
+  private <T> T command(Function<ClusterSession, T> work) {
+    SimProcess process = simulation.newProcess("command-" + commands++);
+    Loop loop = estate.shared(process);
+    try {
+      return estate.command(() -> {
+        try (ClusterSession session =
+            new ClusterSession(cluster.directoryAddresses(), loop, process)) {
+          return work.apply(session);
+        }
+      });
+    } finally {
+      process.kill();
+    }
+  }
+}
