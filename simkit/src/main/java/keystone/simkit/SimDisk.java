@@ -83,9 +83,9 @@ public final class SimDisk implements Disk {
   public SwapSpace newSwapSpace() {
     Arena lifetime = Arena.ofConfined();
     return new SwapSpace() {
-      /** The collector frees the memory, since a process that is killed closes nothing. */
+      // The collector frees the memory, since a process that is killed closes nothing.
       @Override
-      @SuppressWarnings("restricted")
+      @SuppressWarnings({"restricted", "ReachabilityFenceUsage"})
       public MemorySegment allocate(int sizeBytes) throws IOException {
         if (full) {
           throw new IOException("No space left on device");
