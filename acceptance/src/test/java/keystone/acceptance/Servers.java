@@ -55,10 +55,14 @@ public final class Servers implements AutoCloseable {
 
   /** Starts an empty Keystone cluster and an empty Neo4j. */
   public static Servers start() throws IOException {
+    return start(Neo4jServer.Release.LATEST);
+  }
+
+  public static Servers start(Neo4jServer.Release release) throws IOException {
     List<AutoCloseable> resources = new ArrayList<>();
     try {
       Scratch folder = opened(resources, new Scratch());
-      Neo4jServer peer = opened(resources, Neo4jServer.start(folder.path()));
+      Neo4jServer peer = opened(resources, Neo4jServer.start(release, folder.path()));
       Driver neo4j = opened(resources, GraphDatabase.driver(peer.uri(), AuthTokens.none()));
       TestCluster cluster = opened(resources, TestCluster.start(PARTITIONS));
       return new Servers(

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import keystone.acceptance.Servers;
 import keystone.acceptance.differential.Verdicts.Verdict;
+import keystone.bench.system.Neo4jServer;
 import org.junit.jupiter.api.Test;
+import org.neo4j.driver.Driver;
+import org.neo4j.driver.Session;
+import org.neo4j.driver.exceptions.ClientException;
 
 /**
  * Generated graphs and queries give the same answers on Keystone and on Neo4j. For a long run, set
@@ -27,6 +32,7 @@ class DifferentialTest {
   private static final int SEQUENCES_PER_EXCUSE = 30;
 
   private static final int STORIES_PER_SEED = 30;
+  private static final int MERGES_PER_SEED = 200;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
   private final long first = Long.getLong("differential.firstSeed", 1);
@@ -140,6 +146,46 @@ class DifferentialTest {
           .hasSizeLessThanOrEqualTo(seeds * Campaign.STATEMENTS_PER_SEED / STATEMENTS_PER_EXCUSE);
       assertThat(verdicts.of(Verdict.EAGER))
           .hasSizeLessThanOrEqualTo(seeds * Campaign.SEQUENCES_PER_SEED / SEQUENCES_PER_EXCUSE);
+    }
+  }
+
+  @Test
+  void mergesAgreeWithApoc() throws IOException {
+    try (Servers servers = Servers.start(Neo4jServer.Release.WITH_APOC)) {
+      for (Driver driver : List.of(servers.keystone(), servers.neo4j())) {
+        driver.executableQuery("CREATE CONSTRAINT FOR (v:K) REQUIRE v.id IS UNIQUE").execute();
+      }
+      for (long seed = first; seed < first + seeds; seed++) {
+        Dice dice = new Dice(seed);
+        for (int i = 0; i < MERGES_PER_SEED; i++) {
+          RandomMerge merge = RandomMerge.generate(dice);
+          assertThat(outcomeOf(merge, servers.keystone()))
+              .as("seed %d: %s", seed, merge)
+              .containsExactlyInAnyOrderElementsOf(outcomeOf(merge, servers.neo4j()));
+        }
+      }
+    }
+  }
+
+  /** Its rows or its refusal, and the graph that it leaves. */
+  private static List<String> outcomeOf(RandomMerge merge, Driver driver) {
+    try (Session session = driver.session()) {
+      session.run("MATCH (v) DETACH DELETE v").consume();
+      session.run(RandomMerge.GRAPH, merge.parameters()).consume();
+      List<String> outcome = new ArrayList<>();
+      try {
+        outcome.addAll(
+            session
+                .run(merge.statement(), merge.parameters())
+                .list(row -> row.values().toString()));
+      } catch (ClientException e) {
+        assertThat(e.code())
+            .as(e.getMessage())
+            .containsAnyOf("ProcedureCallFailed", "ConstraintValidationFailed", "EntityNotFound");
+        outcome.add("refused");
+      }
+      outcome.addAll(session.run(merge.result()).list(row -> row.values().toString()));
+      return outcome;
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.bench.graph.GraphCsv;
@@ -17,14 +18,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Neo4j Community in a process of its own, for benchmarks and for tests that compare answers. Maven
- * fetches it on first use, from {@code bench/peers/neo4j/pom.xml}; it is never on our class path.
- * It listens on loopback only, with no sign-in, and neither reports usage nor announces itself.
+ * fetches it on first use, from a {@code pom.xml} under {@code bench/peers}; it is never on our
+ * class path. It listens on loopback only, with no sign-in, and neither reports usage nor announces
+ * itself.
  *
- * <p>A test calls {@link #start(Path)}, connects a driver to {@link #uri}, and closes it.
+ * <p>A test calls {@link #start}, connects a driver to {@link #uri}, and closes it.
  */
 public final class Neo4jServer implements Target {
   private static final int TEST_MEMORY_MIB = 768;
 
+  /** Which Neo4j runs. */
+  public enum Release {
+    LATEST(
+        "neo4j",
+        "Neo4jCommunity",
+        "dbms.fleet_manager.enabled=false\nserver.fleet_discovery.enabled=false"),
+    WITH_APOC("apoc", "CommunityEntryPoint", "dbms.security.procedures.unrestricted=apoc.*");
+
+    private final String peer;
+    private final String mainClass;
+    private final String settings;
+
+    Release(String peer, String mainClass, String settings) {
+      this.peer = peer;
+      this.mainClass = mainClass;
+      this.settings = settings;
+    }
+  }
+
+  private final Release release;
   private final Path folder;
   private final Cores cores;
   private final int memoryMib;
@@ -33,6 +55,11 @@ public final class Neo4jServer implements Target {
 
   /** The heap and the page cache each get {@code memoryMib}. Nothing runs yet. */
   public Neo4jServer(Path folder, Cores cores, int memoryMib) throws IOException {
+    this(Release.LATEST, folder, cores, memoryMib);
+  }
+
+  private Neo4jServer(Release release, Path folder, Cores cores, int memoryMib) throws IOException {
+    this.release = release;
     this.folder = folder.toAbsolutePath();
     this.cores = cores;
     this.memoryMib = memoryMib;
@@ -40,7 +67,11 @@ public final class Neo4jServer implements Target {
 
   /** Starts a small server on the folder's database, which is empty if the folder is new. */
   public static Neo4jServer start(Path folder) throws IOException {
-    Neo4jServer server = new Neo4jServer(folder, Cores.ANY, TEST_MEMORY_MIB);
+    return start(Release.LATEST, folder);
+  }
+
+  public static Neo4jServer start(Release release, Path folder) throws IOException {
+    Neo4jServer server = new Neo4jServer(release, folder, Cores.ANY, TEST_MEMORY_MIB);
     server.resume();
     return server;
   }
@@ -51,7 +82,13 @@ public final class Neo4jServer implements Target {
 
   @Override
   public void prepare() throws IOException {
-    classPathFile();
+    Path plugins = Files.createDirectories(folder.resolve("plugins"));
+    for (String entry : Files.readString(classPathFile()).strip().split(":", -1)) {
+      Path jar = Path.of(entry);
+      if (jar.getFileName().toString().startsWith("apoc-")) {
+        Files.copy(jar, plugins.resolve(jar.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
     Path conf = Files.createDirectories(folder.resolve("conf"));
     Files.writeString(conf.resolve("neo4j.conf"), settings());
   }
@@ -82,7 +119,7 @@ public final class Neo4jServer implements Target {
     List<String> arguments = List.of("--home-dir=" + folder, "--config-dir=" + folder + "/conf");
     process =
         Programs.serve(
-            java("org.neo4j.server.Neo4jCommunity", arguments),
+            java("org.neo4j.server." + release.mainClass, arguments),
             folder.resolve("server.log"),
             () -> new BoltClient(address).run("RETURN 1"));
   }
@@ -119,15 +156,14 @@ public final class Neo4jServer implements Target {
     server.https.enabled=false
     dbms.security.auth_enabled=false
     dbms.usage_report.enabled=false
-    dbms.fleet_manager.enabled=false
-    server.fleet_discovery.enabled=false
+    %s
     server.bolt.telemetry.enabled=false
     server.memory.pagecache.size=%dm
     server.bolt.thread_pool_min_size=64
     db.relationship_grouping_threshold=10
     db.tx_log.preallocate=%b
     """
-        .formatted(address.getPort(), memoryMib, memoryMib > TEST_MEMORY_MIB);
+        .formatted(address.getPort(), release.settings, memoryMib, memoryMib > TEST_MEMORY_MIB);
   }
 
   private ProcessBuilder java(String mainClass, List<String> arguments) throws IOException {
@@ -150,8 +186,8 @@ public final class Neo4jServer implements Target {
     return java;
   }
 
-  private static Path classPathFile() throws IOException {
-    Path pom = Programs.home().resolve("bench/peers/neo4j/pom.xml");
+  private Path classPathFile() throws IOException {
+    Path pom = Programs.home().resolve("bench/peers/" + release.peer + "/pom.xml");
     Path file = pom.resolveSibling("target/classpath.txt");
     if (file.toFile().lastModified() < pom.toFile().lastModified()) {
       ProcessBuilder maven =

@@ -54,6 +54,8 @@ public final class Entities {
   private final Map<VertexId, PropertyMap> createdRows = new HashMap<>();
   // Stand-ins for new vertices that have yet to be given their keys.
   private final Set<VertexId> keyless = new HashSet<>();
+  // Vertices whose key the statement has removed, and must set again before it ends.
+  private final Set<VertexId> keyRemoved = new HashSet<>();
   private final Set<VertexId> deletedVertices = new HashSet<>();
   private final Map<CreationStamps.Stamped, VertexId> predecessors = new HashMap<>();
   // What tells each deleted vertex from others that had its key, while values may leave with them.
@@ -175,13 +177,50 @@ public final class Entities {
   public boolean isKey(VertexId vertex, int property) {
     return property != Catalog.UNKNOWN
         && property == execution.catalog().keyProperty(vertex.label())
-        && !isKeyless(vertex)
+        && !lacksKey(vertex)
         && execution.showsKey(vertex.label());
   }
 
   /** Whether it is a new vertex of a label with a key, and does not have one yet. */
   public boolean isKeyless(VertexId vertex) {
     return !keyless.isEmpty() && keyless.contains(vertex);
+  }
+
+  private boolean lacksKey(VertexId vertex) {
+    return isKeyless(vertex) || (!keyRemoved.isEmpty() && keyRemoved.contains(vertex));
+  }
+
+  /** Returns whether that changes anything. */
+  boolean setKeyRemoved(VertexId vertex, boolean removed) {
+    return removed ? keyRemoved.add(vertex) : keyRemoved.remove(vertex);
+  }
+
+  /** Comes at the statement's end, and before a search by keys, which would find a removed one. */
+  void requireKeysAreBack() {
+    if (!keyRemoved.isEmpty()) {
+      throw keyCannotChange(keyRemoved.iterator().next());
+    }
+  }
+
+  void requireKeyIsBack(VertexId vertex) {
+    if (!keyRemoved.isEmpty() && keyRemoved.contains(vertex)) {
+      throw keyCannotChange(vertex);
+    }
+  }
+
+  KeystoneException keyCannotChange(VertexId vertex) {
+    Catalog catalog = execution.catalog();
+    return new KeystoneException(
+        ErrorCode.CONSTRAINT_VIOLATED,
+        "Property `%s` is the key of `%s` nodes, so it cannot be changed or removed"
+            .formatted(
+                catalog.properties().name(catalog.keyProperty(vertex.label())),
+                catalog.labels().name(vertex.label())));
+  }
+
+  /** Whether this statement has created it. */
+  boolean isNew(VertexId vertex) {
+    return createdRows.containsKey(vertex);
   }
 
   public boolean hasKeyless() {
@@ -192,7 +231,7 @@ public final class Entities {
    * The key of a vertex whose label has one. A deleted vertex loses it with its other properties.
    */
   public @Nullable Object key(VertexId vertex) {
-    return isKeyless(vertex) || (hasDeletedVertices() && isDeleted(vertex))
+    return lacksKey(vertex) || (hasDeletedVertices() && isDeleted(vertex))
         ? row(vertex).get(execution.catalog().keyProperty(vertex.label()))
         : execution.showsKey(vertex.label()) ? vertex.keyValue() : null;
   }
@@ -207,14 +246,15 @@ public final class Entities {
 
   /** Whether storage nodes know every vertex by its real key, and none by a stand-in. */
   public boolean haveTheirKeys() {
-    return keyless.isEmpty();
+    return keyless.isEmpty() && keyRemoved.isEmpty();
   }
 
   /** Storage nodes would test a stand-in as if it were the key. */
   void checkKeysCanBeTested(ReadSpec spec) {
-    if (!keyless.isEmpty()
+    if (!haveTheirKeys()
         && spec instanceof ReadSpec.Scan scan
         && spec.filters().stream().anyMatch(filter -> filter.property() == Filter.KEY)) {
+      requireKeysAreBack();
       for (VertexId vertex : keyless) {
         if (vertex.label() == scan.label() && !isDeleted(vertex)) {
           throw needsKey(vertex, "before nodes are sought by it");
@@ -379,6 +419,7 @@ public final class Entities {
   boolean markDeleted(VertexId vertex) {
     vertexRows.remove(vertex);
     createdRows.remove(vertex);
+    keyRemoved.remove(vertex);
     return deletedVertices.add(vertex);
   }
 

@@ -357,7 +357,11 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** The vertex that a key names for this user, whether or not it exists, or null. */
   public @Nullable VertexId vertexOfKey(int label, @Nullable Object key) {
-    return showsKey(label) ? VertexId.ofValue(label, key) : null;
+    VertexId vertex = showsKey(label) ? VertexId.ofValue(label, key) : null;
+    if (vertex != null && entities != null) {
+      entities.requireKeyIsBack(vertex);
+    }
+    return vertex;
   }
 
   @Override

@@ -45,6 +45,9 @@ public final class Mutations {
   private final Map<VertexId, List<EdgeValue>> edgesOfKeyless = new HashMap<>();
   private final Set<VertexId> offeredKeys = new LinkedHashSet<>();
 
+  // The stored vertices that merges have moved, each with the count of replacements until then.
+  private final Map<CreationStamps.Stamped, Integer> moved = new HashMap<>();
+
   private @Nullable Long stamp;
 
   Mutations(Execution execution) {
@@ -128,11 +131,32 @@ public final class Mutations {
     count(Counter.PROPERTIES_SET, row.size() - marks + (keyed ? 1 : 0));
   }
 
-  /** Creates a bare vertex under a free key, in place of one that has been deleted. */
-  public void succeed(VertexId deleted, VertexId successor) {
+  /**
+   * Deletes a vertex that has no edges, and creates a bare one in its place, under a key that is
+   * known to be free.
+   */
+  public void move(VertexId vertex, VertexId successor) {
+    if (!entities.isNew(vertex)) {
+      long own = CreationStamps.stampIn(entities.row(vertex), execution.catalog());
+      moved.put(new CreationStamps.Stamped(vertex, own), entities.replacements.count());
+    }
+    delete(vertex, 0);
     announceVertex(successor, PropertyMap.EMPTY);
     createVertex(successor, PropertyMap.EMPTY);
-    entities.replacements.moved(deleted, successor);
+    entities.replacements.moved(vertex, successor);
+  }
+
+  /** What the statement's later transactions must know of this one's merges. */
+  public Moves moves() {
+    Moves moves = new Moves();
+    moved.forEach((from, since) -> {
+      VertexId to = entities.replacements.vertex(from.vertex(), since);
+      if (stamp != null && !entities.isDeleted(to)) {
+        moves.add(from.packed(), new CreationStamps.Stamped(to, stamp).packed());
+      }
+    });
+    entities.replacements.movedEdges().forEach(moves::add);
+    return moves;
   }
 
   public void createEdge(EdgeValue edge) {
@@ -264,6 +288,7 @@ public final class Mutations {
       }
       writes.forget(standIn);
     }
+    entities.requireKeysAreBack();
     if (!halvesLeft.isEmpty()) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
@@ -326,8 +351,7 @@ public final class Mutations {
   }
 
   private PropertyMap withoutKey(VertexId vertex, PropertyMap patch, boolean replace) {
-    Catalog catalog = execution.catalog();
-    int key = catalog.keyProperty(vertex.label());
+    int key = execution.catalog().keyProperty(vertex.label());
     if (entities.isKeyless(vertex)) {
       offeredKeys.add(vertex);
       return patch;
@@ -339,13 +363,14 @@ public final class Mutations {
     if (removesHidden) {
       return patch.only(property -> property != key);
     }
-    if (!vertex.equals(execution.vertexOfKey(vertex.label(), patch.get(key)))) {
-      throw new KeystoneException(
-          ErrorCode.CONSTRAINT_VIOLATED,
-          "Property `%s` is the key of `%s` nodes, so it cannot be changed or removed"
-              .formatted(catalog.properties().name(key), catalog.labels().name(vertex.label())));
+    Object value = patch.get(key);
+    if (entities.setKeyRemoved(vertex, value == null) && patch.indexOf(key) < 0) {
+      count(Counter.PROPERTIES_SET, 1);
     }
-    return patch.without(key);
+    if (value != null && !vertex.equals(execution.vertexOfKey(vertex.label(), value))) {
+      throw entities.keyCannotChange(vertex);
+    }
+    return patch.only(property -> property != key);
   }
 
   private static boolean removesAny(PropertyMap patch) {

@@ -1,7 +1,11 @@
 package keystone.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,18 +22,20 @@ import keystone.query.batch.Batch;
  *   <li>A deleted vertex's key is used again. Older values then get a stand-in, which stays
  *       deleted.
  *   <li>A vertex that was created under a stand-in is given its key.
- *   <li>A merge gives a vertex another's key.
+ *   <li>A merge gives a vertex another key. Its edges are then created again, with new ids.
  * </ul>
  *
  * <p>Only writing steps hold rows while that can happen. Each notes the {@link #count} at which its
  * rows were right, and later brings them up to date.
  */
 public final class Replacements {
+  /** A vertex, and the count at which it was right. */
   private record Replacement(int number, VertexId by) {}
 
-  private final Map<VertexId, NavigableMap<Integer, VertexId>> reuses = new HashMap<>();
+  private final Map<VertexId, NavigableMap<Integer, Replacement>> reuses = new HashMap<>();
   private final Map<VertexId, VertexId> originals = new HashMap<>();
   private final Map<VertexId, Replacement> keyed = new HashMap<>();
+  private final Map<EdgeValue, EdgeValue> movedEdges = new HashMap<>();
   private int count;
 
   /** How many there have been. */
@@ -49,7 +55,17 @@ public final class Replacements {
 
   /** Values that name one vertex now are to name the other. */
   void moved(VertexId from, VertexId to) {
-    reuses.computeIfAbsent(from, _ -> new TreeMap<>()).put(count++, to);
+    reuses.computeIfAbsent(from, _ -> new TreeMap<>()).put(count, new Replacement(count + 1, to));
+    count++;
+  }
+
+  /** Comes with the move of one of its ends. */
+  public void moved(EdgeValue from, EdgeValue to) {
+    movedEdges.put(from, to);
+  }
+
+  Map<EdgeValue, EdgeValue> movedEdges() {
+    return movedEdges;
   }
 
   void standsFor(VertexId standIn, VertexId deleted) {
@@ -67,23 +83,42 @@ public final class Replacements {
     }
     for (int slot = 0; slot < batch.slotCount(); slot++) {
       if (chosen.test(slot) && batch.has(slot)) {
-        batch.set(slot, Vertices.replaced(batch.column(slot), vertex -> vertex(vertex, since)));
+        batch.set(
+            slot,
+            Vertices.replaced(
+                batch.column(slot), vertex -> vertex(vertex, since), edge -> edge(edge, since)));
       }
     }
   }
 
   EdgeValue edge(EdgeValue edge, int since) {
-    return Vertices.replaced(edge, end -> vertex(end, since));
+    EdgeValue last = Moves.follow(movedEdges, edge);
+    return new EdgeValue(
+        last.id(),
+        last.type(),
+        vertex(edge.start(), since),
+        vertex(edge.end(), since),
+        last.properties());
   }
 
   /** What a vertex that was right at an earlier count has become. */
   public VertexId vertex(VertexId vertex, int since) {
-    Replacement given = keyed.get(vertex);
-    if (given != null) {
-      return vertex(given.by, given.number);
+    Replacement at = new Replacement(since, vertex);
+    List<Replacement> passed = new ArrayList<>(0);
+    while (true) {
+      at = keyed.getOrDefault(at.by, at);
+      Map.Entry<Integer, Replacement> reuse =
+          reuses.getOrDefault(at.by, Collections.emptyNavigableMap()).ceilingEntry(at.number);
+      if (reuse == null) {
+        break;
+      }
+      passed.add(new Replacement(reuse.getKey(), at.by));
+      at = reuse.getValue();
     }
-    Map.Entry<Integer, VertexId> reuse =
-        reuses.getOrDefault(vertex, Collections.emptyNavigableMap()).ceilingEntry(since);
-    return reuse == null ? vertex : vertex(reuse.getValue(), reuse.getKey() + 1);
+    // Each of many rows may move one vertex again, so no step is taken twice.
+    for (Replacement step : passed) {
+      requireNonNull(reuses.get(step.by)).put(step.number, at);
+    }
+    return at.by;
   }
 }

@@ -14,7 +14,7 @@ import keystone.query.batch.Columns;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and replaces the vertices in values, at any depth. */
+/** Finds and replaces the vertices and edges in values, at any depth. */
 final class Vertices {
   private Vertices() {}
 
@@ -61,6 +61,11 @@ final class Vertices {
   }
 
   static Column replaced(Column column, UnaryOperator<VertexId> replacement) {
+    return replaced(column, replacement, edge -> replaced(edge, replacement));
+  }
+
+  static Column replaced(
+      Column column, UnaryOperator<VertexId> vertices, UnaryOperator<EdgeValue> edges) {
     if (Columns.longs(column) != null) {
       return column;
     }
@@ -69,7 +74,7 @@ final class Vertices {
     Object current = null;
     for (int row = 0; row < column.size(); row++) {
       Object value = column.value(row);
-      current = Footprint.isShared(value, previous) ? current : replacedIn(value, replacement);
+      current = Footprint.isShared(value, previous) ? current : replacedIn(value, vertices, edges);
       previous = value;
       result.add(current);
     }
@@ -86,19 +91,21 @@ final class Vertices {
   }
 
   private static @Nullable Object replacedIn(
-      @Nullable Object value, UnaryOperator<VertexId> replacement) {
+      @Nullable Object value, UnaryOperator<VertexId> vertices, UnaryOperator<EdgeValue> edges) {
     return switch (value) {
-      case VertexId vertex -> replacement.apply(vertex);
-      case EdgeValue edge -> replaced(edge, replacement);
+      case VertexId vertex -> vertices.apply(vertex);
+      case EdgeValue edge -> edges.apply(edge);
       case PathValue path ->
           new PathValue(
-              path.vertices().stream().map(replacement).toList(),
-              path.edges().stream().map(edge -> replaced(edge, replacement)).toList());
+              path.vertices().stream().map(vertices).toList(),
+              path.edges().stream().map(edges).toList());
       case List<?> list ->
-          list.stream().<@Nullable Object>map(element -> replacedIn(element, replacement)).toList();
+          list.stream()
+              .<@Nullable Object>map(element -> replacedIn(element, vertices, edges))
+              .toList();
       case Map<?, ?> map -> {
         Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
-        map.forEach((key, entry) -> copy.put(key, replacedIn(entry, replacement)));
+        map.forEach((key, entry) -> copy.put(key, replacedIn(entry, vertices, edges)));
         yield copy;
       }
       case null, default -> value;

@@ -16,6 +16,7 @@ public record KeyOf(int slot) implements Evaluator {
     if (vertices.isPlain()
         && !vertices.isNull(0)
         && execution.showsKey(vertices.label(0))
+        && execution.entities().haveTheirKeys()
         && !execution.entities().hasDeletedVertices()) {
       return new ValueColumn(vertices.keys(), vertices.size());
     }

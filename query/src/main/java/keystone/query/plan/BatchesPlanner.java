@@ -59,6 +59,7 @@ final class BatchesPlanner {
     if (step.carriedSlots()
         .anyMatch(slot -> !context.isData(new Expression.Variable(names.get(slot))))) {
       context.propertyToWrite(LabelMarks.CREATION_STAMP);
+      step.carryElements();
     }
     for (int i = 0; i < slots.length; i++) {
       builder.scope.bind(columns.get(i), new Binding.Value(new Slot(slots[i])));

@@ -268,6 +268,22 @@ final class Builder {
     return vertex;
   }
 
+  /**
+   * Forgets which labels identify the vertices in scope, and gives each edge and path a slot of its
+   * own, so that all of them can follow a merge.
+   */
+  void letElementsMove() {
+    scope
+        .variables()
+        .replaceAll((name, binding) ->
+            switch (binding) {
+              case Binding.Vertex(int slot, _, boolean mayBeNull) ->
+                  new Binding.Vertex(slot, ReadSpec.ANY_LABEL, mayBeNull);
+              case Binding.Value(Constant _) -> binding;
+              default -> new Binding.Value(new Slot(slotOf(binding.value(), name)));
+            });
+  }
+
   /** Binds a variable to a new slot, with a row for each element of a list. */
   int unwind(Evaluator list, String name) {
     int slot = newSlot();

@@ -18,6 +18,7 @@ import keystone.query.execution.Pipeline;
 import keystone.query.expression.Slot;
 import keystone.query.procedure.AdministrativeStep;
 import keystone.query.procedure.ProcedureStep;
+import keystone.query.procedure.Procedures;
 import keystone.query.relational.ApplyStep;
 import keystone.query.relational.Correlation;
 import keystone.query.relational.DistinctStep;
@@ -55,6 +56,12 @@ final class QueryPlanner {
     while (!rest.isEmpty()) {
       noteLabelChanges(rest.element());
       Clause clause = rest.remove();
+      boolean moves =
+          Mentions.of(new Query.Single(List.of(clause))).procedures.stream()
+              .anyMatch(Procedures::movesElements);
+      if (moves) {
+        builder.letElementsMove();
+      }
       switch (clause) {
         case Clause.Match match when readsLate(match) ->
             new DynamicClausePlanner(builder).plan(match);
@@ -77,6 +84,9 @@ final class QueryPlanner {
         }
         case Clause.CallSubquery call -> call(call);
         case Clause.CallProcedure call -> call(call);
+      }
+      if (moves) {
+        builder.letElementsMove();
       }
       if (clause instanceof Clause.Unwind
           || clause instanceof Clause.CallSubquery

@@ -44,6 +44,9 @@ final class Adjacency {
    */
   Adjacency(Execution execution, List<VertexId> vertices) {
     this.execution = execution;
+    if (vertices.isEmpty()) {
+      return;
+    }
     VertexColumn input = VertexColumn.of(vertices.toArray(VertexId[]::new));
     long seen = read(execution.open(ALL_EDGES, ReadInput.of(input)), input, this::add);
     if (execution.graph().visibility().hidesAnything()
@@ -61,11 +64,12 @@ final class Adjacency {
     return List.copyOf(edgesAt(vertex).values());
   }
 
-  void create(int type, VertexId start, VertexId end, PropertyMap properties) {
+  EdgeValue create(int type, VertexId start, VertexId end, PropertyMap properties) {
     EdgeValue edge = new EdgeValue(execution.graph().newId(), type, start, end, properties);
     execution.mutations().createEdge(edge);
     add(edge);
     execution.checkpoint();
+    return edge;
   }
 
   void delete(EdgeValue edge) {

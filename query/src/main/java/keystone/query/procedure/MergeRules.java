@@ -2,10 +2,15 @@ package keystone.query.procedure;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.function.Conversions;
 import keystone.cypher.function.Operators;
@@ -18,9 +23,12 @@ import keystone.query.execution.Execution;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The options of {@code apoc.refactor.mergeNodes}, and what they make of two sets of properties.
+ * The options of {@code apoc.refactor.mergeNodes}, and what they make of several sets of
+ * properties.
  */
 record MergeRules(Map<?, ?> config, Execution execution) {
+  private static final int ENTRY_BYTES = 64;
+
   private enum Rule {
     DISCARD,
     OVERWRITE,
@@ -35,20 +43,39 @@ record MergeRules(Map<?, ?> config, Execution execution) {
     return given == null ? ifLeftOut : (Boolean) given;
   }
 
-  /** Adds a later element's properties to those so far. */
-  void merge(Map<String, Object> into, Map<String, Object> later, boolean ofEdges) {
-    later.forEach((name, value) -> {
-      Rule rule = ruleFor(name, ofEdges);
-      into.merge(
-          name,
-          value,
-          (kept, other) ->
-              switch (rule) {
-                case DISCARD -> kept;
-                case OVERWRITE -> other;
-                case COMBINE -> combined(kept, other);
-              });
-    });
+  /** The properties of some vertices, or of some edges, as they become one. */
+  final class Merged {
+    private final boolean ofEdges;
+    private final Map<String, Object> values = new LinkedHashMap<>();
+    private final Map<String, Rule> rules = new HashMap<>();
+    private final Map<String, Set<Object>> combined = new HashMap<>();
+
+    Merged(boolean ofEdges) {
+      this.ofEdges = ofEdges;
+    }
+
+    /** Adds those of a later element. */
+    void add(Map<String, Object> later) {
+      execution.checkpoint();
+      later.forEach((name, value) -> {
+        Object kept = values.putIfAbsent(name, value);
+        if (kept == null) {
+          return;
+        }
+        switch (rules.computeIfAbsent(name, _ -> ruleFor(name, ofEdges))) {
+          case DISCARD -> {}
+          case OVERWRITE -> values.put(name, value);
+          case COMBINE ->
+              gather(
+                  value, combined.computeIfAbsent(name, _ -> gather(kept, new LinkedHashSet<>())));
+        }
+      });
+    }
+
+    Map<String, Object> properties() {
+      combined.forEach((name, distinct) -> values.put(name, stored(distinct)));
+      return values;
+    }
   }
 
   private Rule ruleFor(String property, boolean ofEdges) {
@@ -58,6 +85,7 @@ record MergeRules(Map<?, ?> config, Execution execution) {
       return exact != null
           ? ruleNamed(exact)
           : byPattern.entrySet().stream()
+              .sorted(Comparator.comparing(each -> ".*".equals(each.getKey())))
               .filter(each ->
                   Boolean.TRUE.equals(
                       Operators.apply(BinaryOperator.MATCHES, property, each.getKey(), execution)))
@@ -79,21 +107,28 @@ record MergeRules(Map<?, ?> config, Execution execution) {
     };
   }
 
-  /** The distinct values of both. A list holds one type, so as in APOC a mixture becomes text. */
-  private Object combined(Object one, Object other) {
-    List<?> values =
-        Stream.of(one, other)
-            .flatMap(value -> Operators.asList(value).stream())
-            .distinct()
-            .toList();
-    if (values.size() == 1 && !flag("singleElementAsArray", false)) {
-      return requireNonNull(values.getFirst());
+  private Set<Object> gather(Object value, Set<Object> distinct) {
+    int at = 0;
+    for (Object element : Operators.asList(value)) {
+      execution.checkpointAt(at++);
+      if (distinct.add(requireNonNull(element))) {
+        execution.charge(ENTRY_BYTES);
+      }
     }
-    boolean mixed =
-        values.stream().map(ValueType::of).distinct().count() > 1
-            && !values.stream().allMatch(Number.class::isInstance);
-    return requireNonNull(
-        PropertyValues.storable(
-            mixed ? values.stream().map(Conversions::toText).toList() : values));
+    return distinct;
+  }
+
+  /** A list holds one type, so as in APOC a mixture becomes text. */
+  private Object stored(Set<Object> distinct) {
+    if (distinct.size() == 1 && !flag("singleElementAsArray", false)) {
+      return distinct.iterator().next();
+    }
+    boolean mixed = distinct.stream().map(ValueType::of).distinct().count() > 1;
+    List<@Nullable Object> values = new ArrayList<>(distinct.size());
+    for (Object value : distinct) {
+      execution.checkpointAt(values.size());
+      values.add(mixed ? Conversions.toText(value) : value);
+    }
+    return requireNonNull(PropertyValues.storable(values));
   }
 }

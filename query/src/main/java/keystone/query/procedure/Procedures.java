@@ -49,4 +49,9 @@ public final class Procedures {
   static Stream<Definition> all() {
     return BY_NAME.values().stream();
   }
+
+  /** Whether a call may give vertices and edges other ids. */
+  public static boolean movesElements(Procedure procedure) {
+    return procedure.equals(VertexMerge.DEFINITION.procedure());
+  }
 }

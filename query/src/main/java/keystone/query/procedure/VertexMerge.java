@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
 import keystone.cypher.function.Operators;
@@ -23,10 +24,15 @@ import keystone.query.execution.Entities;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Mutations;
 import keystone.query.execution.Replacements;
+import keystone.query.write.Creation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code apoc.refactor.mergeNodes}. If the first vertex is to have another's key, it is
- * created again under that key, and the statement's variables follow it.
+ * created again under that key, and the statement's variables follow it and its edges.
+ *
+ * <p>Those edges get new ids, since the change feed gives a transaction's creations before its
+ * deletions.
  */
 final class VertexMerge {
   static final Definition DEFINITION =
@@ -36,6 +42,9 @@ final class VertexMerge {
           "Merges vertices into the first, which gains their labels, properties and edges.",
           new Definition.Batched(Batch.ROWS, VertexMerge::mergeAll));
 
+  /** Stands for the id of each edge that is to become one with its parallel edges. */
+  private static final long FOLDED = -1;
+
   private final Execution execution;
   private final Entities entities;
   private final Mutations mutations;
@@ -44,15 +53,15 @@ final class VertexMerge {
   private final SequencedSet<VertexId> group;
   private final VertexId first;
 
-  /**
-   * Where an edge is to be. Edges with the same place become one, and they share it only by the id
-   * 0.
-   */
+  /** Where an edge is to be. Edges with the same place become one. */
   private record Place(int type, VertexId start, VertexId end, long id) {
     boolean holds(EdgeValue edge) {
       return edge.start().equals(start) && edge.end().equals(end);
     }
   }
+
+  /** An edge to create, and the one of the first vertex that it stands for, if any. */
+  private record NewEdge(Place place, PropertyMap row, @Nullable EdgeValue inPlaceOf) {}
 
   private VertexMerge(Call call, Adjacency edges, SequencedSet<VertexId> group) {
     this.execution = call.execution();
@@ -80,15 +89,24 @@ final class VertexMerge {
     }
     entities.load(all);
     entities.prepareToDelete(all.stream().filter(vertex -> !entities.isDeleted(vertex)).toList());
-    Adjacency edges = new Adjacency(execution, all);
+    Adjacency edges =
+        new Adjacency(
+            execution,
+            calls.stream()
+                .filter(call -> verticesOf(call).count() > 1)
+                .flatMap(VertexMerge::verticesOf)
+                .distinct()
+                .toList());
     int since = replacements.count();
     for (Call call : calls) {
+      execution.checkpoint();
       SequencedSet<VertexId> group = new LinkedHashSet<>();
       verticesOf(call)
           .map(vertex -> replacements.vertex(vertex, since))
           .filter(vertex -> group.isEmpty() || !entities.isDeleted(vertex))
           .forEach(group::add);
-      if (!group.isEmpty()) {
+      group.stream().limit(1).forEach(entities::checkNotDeleted);
+      if (group.size() > 1) {
         new VertexMerge(call, edges, group).run();
       }
     }
@@ -102,6 +120,7 @@ final class VertexMerge {
   }
 
   private static Stream<VertexId> verticesOf(Call call) {
+    call.execution().checkpointIfLarge(call.argument(0));
     return Operators.asList(call.argument(0)).stream()
         .map(item -> {
           if (item instanceof VertexId vertex) {
@@ -113,30 +132,45 @@ final class VertexMerge {
 
   private void run() {
     Set<String> labels = new LinkedHashSet<>();
-    Map<String, Object> properties = new LinkedHashMap<>();
+    MergeRules.Merged ofVertices = rules.new Merged(false);
+    entities.load(List.copyOf(group));
     for (VertexId vertex : group) {
       PropertyMap row = entities.row(entities.identified(vertex));
-      if (row.size() < row.unredacted().size()) {
+      if (row.size() < row.unredacted().size()
+          || (execution.catalog().key(vertex.label()) != null
+              && !execution.showsKey(vertex.label()))) {
         throw partlyHidden();
       }
       labels.addAll(entities.labels(vertex));
-      rules.merge(properties, entities.properties(vertex), false);
+      ofVertices.add(entities.properties(vertex));
     }
+    Map<String, Object> properties = ofVertices.properties();
     VertexId merged = identityOf(labels, properties);
-    boolean stays = merged.equals(first);
-    Map<Place, List<EdgeValue>> places = placeEdges(merged);
-    Map<Place, PropertyMap> toCreate = new LinkedHashMap<>();
-    places.forEach((place, parallel) -> mergeEdges(place, parallel, stays, toCreate));
-    group.stream().skip(stays ? 1 : 0).forEach(vertex -> mutations.delete(vertex, 0));
-    if (!stays) {
-      mutations.succeed(first, merged);
+    if (!group.contains(merged)) {
+      // First, so that only one who may create the vertex learns whether its key is taken.
+      execution.graph().writeGuard().creating(merged, PropertyMap.EMPTY);
+      Creation.requireFreeKey(execution, merged);
     }
+    boolean stays = merged.equals(first);
+    List<NewEdge> toCreate = new ArrayList<>();
+    placeEdges(merged).forEach((place, parallel) -> mergeEdges(place, parallel, stays, toCreate));
+    for (VertexId other : group.stream().skip(1).toList()) {
+      execution.checkpoint();
+      mutations.delete(other, 0);
+    }
+    if (!stays) {
+      mutations.move(first, merged);
+    }
+    // Labels first, since rights to properties may go by them.
+    List<String> own = entities.labels(merged);
+    mutations.relabel(merged, labels.stream().filter(label -> !own.contains(label)).toList(), true);
     mutations.update(merged, tokenized(properties), false);
-    mutations.relabel(
-        merged,
-        labels.stream().filter(label -> !entities.labels(merged).contains(label)).toList(),
-        true);
-    toCreate.forEach((place, row) -> edges.create(place.type, place.start, place.end, row));
+    for (NewEdge edge : toCreate) {
+      EdgeValue made = edges.create(edge.place.type, edge.place.start, edge.place.end, edge.row);
+      if (edge.inPlaceOf != null) {
+        execution.replacements().moved(edge.inPlaceOf, made);
+      }
+    }
   }
 
   private VertexId identityOf(Set<String> labels, Map<String, Object> properties) {
@@ -149,12 +183,10 @@ final class VertexMerge {
         if (vertex != null) {
           return vertex;
         }
-        throw !properties.containsKey(name)
-            ? partlyHidden()
-            : new KeystoneException(
-                ErrorCode.CONSTRAINT_VIOLATED,
-                "`%1$s` is the key of `%2$s` nodes, so its values cannot be combined. Use {properties: {`%1$s`: 'discard', `.*`: 'combine'}}"
-                    .formatted(name, label));
+        throw new KeystoneException(
+            ErrorCode.CONSTRAINT_VIOLATED,
+            "`%1$s` is the key of `%2$s` nodes, so it must stay one integer or string. Use {properties: {`%1$s`: 'discard', `.*`: 'combine'}}"
+                .formatted(name, label));
       }
     }
     return first;
@@ -167,18 +199,24 @@ final class VertexMerge {
         group.stream().flatMap(vertex -> edges.of(vertex).stream()).distinct().toList()) {
       VertexId start = group.contains(edge.start()) ? merged : edge.start();
       VertexId end = group.contains(edge.end()) ? merged : edge.end();
-      boolean wasLoop = edge.start().equals(first) && edge.end().equals(first);
+      boolean wasLoop = edge.start().equals(edge.end());
+      boolean ownLoop = wasLoop && edge.start().equals(first);
+      boolean folds =
+          rules.flag("mergeRels", false)
+              && !(ownLoop && rules.flag("preserveExistingSelfRels", true));
+      // As in APOC, an edge between two of the vertices goes only if edges are folded.
       if (start.equals(end)
           && !rules.flag("produceSelfRel", true)
-          && !(wasLoop && rules.flag("preserveExistingSelfRels", true))) {
+          && (folds || (wasLoop && !ownLoop))) {
         edges.delete(edge);
       } else {
         places
             .computeIfAbsent(
-                new Place(edge.type(), start, end, rules.flag("mergeRels", false) ? 0 : edge.id()),
+                new Place(edge.type(), start, end, folds ? FOLDED : edge.id()),
                 _ -> new ArrayList<>(1))
             .add(edge);
       }
+      execution.checkpoint();
     }
     return places;
   }
@@ -187,24 +225,32 @@ final class VertexMerge {
    * Keeps the first of some edges if it is in place. Otherwise it notes what is to replace them.
    */
   private void mergeEdges(
-      Place place, List<EdgeValue> parallel, boolean stays, Map<Place, PropertyMap> toCreate) {
-    Map<String, Object> properties = new LinkedHashMap<>();
-    parallel.forEach(edge -> rules.merge(properties, entities.properties(edge), true));
-    boolean keeps = stays && place.holds(parallel.getFirst());
+      Place place, List<EdgeValue> parallel, boolean stays, List<NewEdge> toCreate) {
+    EdgeValue leader = parallel.getFirst();
+    boolean keeps = stays && place.holds(leader);
+    if (keeps && parallel.size() == 1) {
+      return;
+    }
+    MergeRules.Merged merged = rules.new Merged(true);
+    parallel.forEach(edge -> merged.add(entities.properties(edge)));
+    PropertyMap row = tokenized(merged.properties());
     parallel.stream().skip(keeps ? 1 : 0).forEach(edges::delete);
-    if (!keeps) {
-      toCreate.put(place, tokenized(properties));
-    } else if (parallel.size() > 1) {
-      mutations.update(parallel.getFirst(), tokenized(properties), false);
+    if (keeps) {
+      mutations.update(leader, row, false);
+    } else {
+      boolean ofFirstAlone =
+          Stream.of(leader.start(), leader.end())
+              .allMatch(end -> end.equals(first) || !group.contains(end));
+      toCreate.add(new NewEdge(place, row, ofFirstAlone ? leader : null));
     }
   }
 
   private PropertyMap tokenized(Map<String, Object> properties) {
-    PropertyMap row = PropertyMap.EMPTY;
-    for (Map.Entry<String, Object> property : properties.entrySet()) {
-      row =
-          row.with(execution.catalog().properties().token(property.getKey()), property.getValue());
-    }
-    return row;
+    Map<Integer, Object> byToken = new TreeMap<>();
+    properties.forEach(
+        (name, value) -> byToken.put(execution.catalog().properties().token(name), value));
+    return new PropertyMap(
+        byToken.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        byToken.values().toArray());
   }
 }

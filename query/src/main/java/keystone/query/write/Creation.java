@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Makes a pattern's new elements for a batch of rows. All new keys are checked in one round, and
  * nothing is buffered until they have been.
  */
-final class Creation {
+public final class Creation {
   /** Why elements are made, which decides what must be checked and held. */
   enum Reason {
     CREATE,
@@ -101,6 +101,13 @@ final class Creation {
     creation.checkKeysAreFree();
     Iterator<VertexId> keyed = creation.vertices.keySet().iterator();
     standIns.forEach(standIn -> execution.mutations().giveKey(standIn, keyed.next()));
+  }
+
+  /** Refuses a key that any vertex has, be it hidden from the user. */
+  public static void requireFreeKey(Execution execution, VertexId vertex) {
+    Creation creation = new Creation(execution, Reason.CREATE);
+    creation.vertices.put(creation.keyed(vertex.label(), vertex.keyValue()), PropertyMap.EMPTY);
+    creation.checkKeysAreFree();
   }
 
   private Column vertices(NewElement.NewVertex element, Column[] values, Batch batch) {

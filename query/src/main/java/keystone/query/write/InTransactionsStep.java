@@ -25,6 +25,7 @@ import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
+import keystone.query.execution.Moves;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Stage;
 import keystone.query.execution.Step;
@@ -48,6 +49,7 @@ public final class InTransactionsStep implements Step {
   private final int[] held;
   private final int[] passedOn;
   private final int[] returned;
+  private boolean carriesElements;
 
   /**
    * What each batch does.
@@ -110,6 +112,11 @@ public final class InTransactionsStep implements Step {
     return IntStream.concat(Arrays.stream(held), Arrays.stream(returned));
   }
 
+  /** Says that those slots may hold vertices or edges. */
+  public void carryElements() {
+    carriesElements = true;
+  }
+
   /** For EXPLAIN, what each batch does. */
   public Stage eachBatch() {
     return call.stage;
@@ -130,6 +137,8 @@ public final class InTransactionsStep implements Step {
     private final RowBuffer input = new RowBuffer(held);
     private final RowBuffer output = new RowBuffer(passedOn);
     private final Memory.Reservation memory;
+    private final Moves committedMoves = new Moves();
+    private Moves movesOfBatch = new Moves();
     private boolean broken;
 
     Run(Execution execution, int size, int outerSlotCount, Sink next) {
@@ -154,7 +163,7 @@ public final class InTransactionsStep implements Step {
         if (input.size() == size) {
           commit(input.take());
         }
-        memory.resize(input.sizeBytes() + output.sizeBytes());
+        memory.resize(input.sizeBytes() + output.sizeBytes() + committedMoves.sizeBytes());
       }
       return after != null || !broken;
     }
@@ -163,11 +172,13 @@ public final class InTransactionsStep implements Step {
     public void finish() {
       if (input.size() > 0) {
         commit(input.take());
-        memory.resize(output.sizeBytes());
+        memory.resize(output.sizeBytes() + committedMoves.sizeBytes());
       }
       if (after != null) {
         Stage rest = after;
         List<Batch> rows = output.size() == 0 ? List.of() : List.of(output.take());
+        rows.forEach(
+            each -> each.setEach(passedOn, committedMoves.appliedTo(each.columns(passedOn))));
         batches.readLatest(
             graph -> execution.within(graph, () -> rest.run(execution, rows, this::passOn)));
       }
@@ -189,6 +200,7 @@ public final class InTransactionsStep implements Step {
         keepWithNulls(rows, status(false, null));
         return;
       }
+      rows.setEach(held, committedMoves.appliedTo(rows.columns(held)));
       List<Batch> results = new ArrayList<>();
       try {
         execution.count(
@@ -204,6 +216,7 @@ public final class InTransactionsStep implements Step {
         keepWithNulls(rows, status(true, new String(e.getMessage().getBytes(UTF_8), UTF_8)));
         return;
       }
+      committedMoves.addAll(movesOfBatch);
       results.forEach(result -> keep(result, status(true, null)));
     }
 
@@ -218,6 +231,8 @@ public final class InTransactionsStep implements Step {
           new ValueColumn(LongStream.range(0, rows.size()).toArray(), rows.size()));
       call.stage.run(
           execution, List.of(numbered), result -> after == null || results.add(join(rows, result)));
+      movesOfBatch =
+          carriesElements && execution.hasMutations() ? execution.mutations().moves() : new Moves();
     }
 
     private Batch join(Batch rows, Batch result) {
