@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
+import keystone.blob.BlobStore;
+import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.lease.Markers;
@@ -201,6 +203,32 @@ final class KeptHistoryTest {
 
     assertThat(cluster.objects().contains(name)).isEqualTo(hasBackups);
     assertThat(residue.kept().toString().contains(name)).isEqualTo(hasBackups);
+  }
+
+  @Test
+  void theStoreIsAlsoAskedWhatItKeepsOfInheritedObjects() {
+    String oldVersion = EARLIER.jobPrefix(0, 1, 1, 7) + "0.seg";
+    for (SimCluster.Machine machine : cluster.machines) {
+      machine.blobLayers =
+          (store, _) ->
+              new ForwardingBlobStore(store) {
+                @Override
+                public BlobStore origin() {
+                  return this;
+                }
+
+                @Override
+                public CompletableFuture<BucketResidue> residue(Predicate<String> isData) {
+                  return CompletableFuture.completedFuture(
+                      new BucketResidue(Stream.of(oldVersion).filter(isData).toList(), List.of()));
+                }
+              };
+      machine.restart();
+    }
+    cluster.settle();
+    apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
+
+    assertThat(erase().kept()).containsExactly(oldVersion);
   }
 
   private HistoryLayout ownHistory() {

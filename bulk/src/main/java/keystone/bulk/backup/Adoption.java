@@ -14,16 +14,12 @@ import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
-import keystone.directory.client.NodeAgent;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.system.Administration;
-import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
-import keystone.store.history.Replay;
-import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
@@ -43,14 +39,17 @@ final class Adoption {
 
   private static final Instant LINE_STARTS = Instant.parse("2026-01-01T00:00:00Z");
 
-  private static final int[] NO_TYPES = {};
-
   /** A partition takes the segments that it is sent, so the change's vertex is never looked at. */
   private static final VertexId ANY_VERTEX = VertexId.of(Catalog.UNLABELLED, 0);
 
   private final ClusterSession session;
   private final BlobStore blobs;
   private final Instant vouched;
+  private final Progress progress;
+
+  /** Whether an {@link EarlierRun} has given the cluster the schema. */
+  private final boolean hasSchema;
+
   private final Catalog.Fence uploading;
   private final BucketLayout layout;
   private final long nonce = new SecureRandom().nextLong();
@@ -68,15 +67,18 @@ final class Adoption {
    *
    * @param taken the time of the graph
    */
-  Adoption(ClusterSession session, BlobStore blobs, Instant now, Instant taken) {
+  Adoption(ClusterSession session, BlobStore blobs, Instant now, Instant taken, Progress progress) {
+    this.progress = progress;
     this.session = session;
     this.blobs = blobs;
     RestoreClock.requireNoLongStep(session.call(Administration::time));
     vouched = RestoreClock.vouch(now, RestoreClock.of(session), taken);
     CommandLease.require(session, blobs);
+    Catalog present = session.call(Administration::catalog);
+    hasSchema = present.hasNames();
+    Catalog.Fence all = present.fenceOfAll(0);
     // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
-    uploading =
-        session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
+    uploading = session.call(cluster -> cluster.closeNames(all.labels(), all.types()));
     layout = session.bucketLayout();
     // The cluster's own history will show it with a schema and no graph, which no later restore
     // must take for its source (A9).
@@ -87,7 +89,7 @@ final class Adoption {
     return new HistoryLayout(layout.clusterId(), layout.ownerEpoch());
   }
 
-  private static void mark(BlobStore blobs, String name) {
+  static void mark(BlobStore blobs, String name) {
     Copies.await(blobs.put(name, ByteBuffer.allocate(1), Priority.DURABILITY));
   }
 
@@ -110,9 +112,6 @@ final class Adoption {
           "%s has %d partitions, and the cluster %d. Make a cluster with --partitions %d, or a multiple of that."
               .formatted(source, partitions, found, partitions));
     }
-    if (session.call(Administration::catalog).hasNames()) {
-      throw new BulkException("the cluster has been written to. Restore into a new one.");
-    }
     return found;
   }
 
@@ -121,8 +120,9 @@ final class Adoption {
     return layout.uploadPrefix(uploading.session(), partition, nonce);
   }
 
-  Staging staging(Progress progress) {
-    return new Staging(blobs, layout, progress);
+  /** Once there is a schema, a sweep may have doomed what an earlier run has staged (A11). */
+  Staging staging() {
+    return new Staging(blobs, layout, hasSchema ? " " + nonce : "", progress);
   }
 
   /** The steps come between the catalog and the segments, and after those. */
@@ -140,10 +140,7 @@ final class Adoption {
         session, blobs, attachments.values().stream().flatMap(List::stream).toList());
     String restoring = historyOf(layout).restoring(graph.source, graph.version);
     mark(blobs, restoring);
-    Catalog.Fence everything =
-        session.call(cluster ->
-            cluster.adoptCatalog(
-                graph.catalog.restoredInto(cluster.catalog()), firstId(graph.nextId, vouched)));
+    Catalog.Fence everything = adopt(graph);
     long version;
     try {
       beforeAttach.run();
@@ -160,46 +157,15 @@ final class Adoption {
     Copies.await(blobs.delete(restoring));
   }
 
-  /**
-   * Takes the last steps of a run that died while it published this graph, and returns whether
-   * there was one.
-   */
-  static boolean finishEarlier(
-      ClusterSession session,
-      BlobStore blobs,
-      long source,
-      long version,
-      Runnable afterAttach,
-      Progress progress) {
-    HistoryLayout history = historyOf(session.bucketLayout());
-    String restoring = history.restoring(source, version);
-    if (!session.call(Administration::catalog).hasNames()
-        || Copies.find(blobs, restoring).isEmpty()) {
-      return false;
+  /** Returns a fence around the whole schema. */
+  private Catalog.Fence adopt(Graph graph) {
+    if (hasSchema) {
+      new EarlierRun(session, blobs, progress).requireOnlySchema(graph.catalog);
+      return uploading;
     }
-    CommandLease.require(session, blobs);
-    progress.update("Waiting for an earlier run to end", 0);
-    session.run(cluster -> {
-      while (cluster.catalog().isClosed(Catalog.UNLABELLED)) {
-        Fiber.sleep(NodeAgent.HEARTBEAT_NANOS);
-      }
-    });
-    if (session.call(_ -> new StoredHistory(blobs).restoredAt(history.clusterId())).orElse(0)
-        == 0) {
-      long attachedAt =
-          PinnedGraph.read(
-                  session,
-                  progress,
-                  graph -> Replay.attachedAt(history.clusterId(), graph.manifests()))
-              .orElseThrow(() ->
-                  new BulkException(
-                      "an earlier run left the cluster with the schema and no graph. Discard it, and restore into a new one."));
-      mark(blobs, history.restoreEnded(attachedAt));
-    }
-    afterAttach.run();
-    Copies.await(blobs.delete(restoring));
-    progress.note("An earlier run had loaded the graph. Whatever has been written since is kept.");
-    return true;
+    return session.call(cluster ->
+        cluster.adoptCatalog(
+            graph.catalog.restoredInto(cluster.catalog()), firstId(graph.nextId, vouched)));
   }
 
   private static long firstId(long nextId, Instant now) {

@@ -205,12 +205,18 @@ public final class BucketBackup {
                 if (contents.has(name, sizeBytes) && passage.isSound(target, name, sizeBytes)) {
                   return;
                 }
-                if (contents.names().contains(name)) {
+                boolean replaces = contents.names().contains(name);
+                if (replaces) {
                   requireSameObject(contents, name, sizeBytes);
                   progress.note("Replacing the damaged " + name);
                 }
                 passage.copy(own, name, sizeBytes, target, name);
                 copiedBytes.add(sizeBytes);
+                if (replaces) {
+                  // An upload whose end got no answer counts as done if an object of its size is
+                  // there.
+                  passage.check(target, name, sizeBytes);
+                }
               });
     }
     return copiedBytes.sum();

@@ -11,6 +11,7 @@ import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
 import keystone.bulk.Progress;
@@ -71,14 +72,14 @@ public final class HistoryRestore implements AutoCloseable {
       ClusterSession session, BlobStore target, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
     RestorePoint point = find(own);
-    if (Adoption.finishEarlier(
-        session, target, point.layout().clusterId(), point.version(), () -> {}, progress)) {
+    if (new EarlierRun(session, target, progress)
+        .finish(point.layout().clusterId(), point.version(), () -> {})) {
       return point;
     }
     Adoption adoption = begin(session, target, point, now, ignoreItsTime);
     BlobStore both = new Joined(source, target, own);
     List<List<SegmentRef>> replayed = replay(point, both, adoption);
-    Staging staging = adoption.staging(progress);
+    Staging staging = adoption.staging();
     int count = session.call(Administration::partitionCount);
     List<List<SegmentRef>> segments;
     try (Passage passage = new Passage()) {
@@ -117,8 +118,8 @@ public final class HistoryRestore implements AutoCloseable {
     }
     Runnable inheritAll =
         () -> inherit(session, onFiber(() -> new StoredHistory(source).sourcesOf(own)));
-    if (Adoption.finishEarlier(
-        session, source, first.layout().clusterId(), first.version(), inheritAll, progress)) {
+    if (new EarlierRun(session, source, progress)
+        .finish(first.layout().clusterId(), first.version(), inheritAll)) {
       return first;
     }
     Adoption adoption = begin(session, source, first, now, ignoreItsTime);
@@ -200,8 +201,10 @@ public final class HistoryRestore implements AutoCloseable {
     });
   }
 
+  /** In its cluster's own bucket, a backup's checkpoint is one like any other. */
   private void readThroughIfBackup(RestorePoint point) {
-    if (point.checkpoint().isBackup()) {
+    if (point.checkpoint().isBackup()
+        && !Copies.await(Markers.hasRunOn(source, point.layout().clusterId()))) {
       points.readThrough(point);
     }
   }
@@ -210,7 +213,7 @@ public final class HistoryRestore implements AutoCloseable {
     return points.find(choice, target);
   }
 
-  private static Adoption begin(
+  private Adoption begin(
       ClusterSession session,
       BlobStore target,
       RestorePoint point,
@@ -219,7 +222,11 @@ public final class HistoryRestore implements AutoCloseable {
     Adoption.requireFit(
         session, "the history", point.level(), point.checkpoint().manifests().size());
     return new Adoption(
-        session, target, now, ignoreItsTime ? now : Instant.ofEpochMilli(point.timeMillis()));
+        session,
+        target,
+        now,
+        ignoreItsTime ? now : Instant.ofEpochMilli(point.timeMillis()),
+        progress);
   }
 
   private List<List<SegmentRef>> replay(RestorePoint point, BlobStore blobs, Adoption adoption) {

@@ -55,16 +55,17 @@ public final class Restore {
   public BackupSummary into(
       ClusterSession session, BlobStore blobs, Instant now, boolean ignoreBackupTime) {
     PinnedGraph graph = backup.graph();
-    if (Adoption.finishEarlier(
-        session, blobs, backup.source().clusterId(), graph.version(), () -> {}, progress)) {
+    if (new EarlierRun(session, blobs, progress)
+        .finish(backup.source().clusterId(), graph.version(), () -> {})) {
       return backup.summary(file, 0);
     }
     int count =
         Adoption.requireFit(session, "the backup", backup.level(), graph.manifests().size());
-    Adoption adoption = new Adoption(session, blobs, now, ignoreBackupTime ? now : backup.taken());
+    Adoption adoption =
+        new Adoption(session, blobs, now, ignoreBackupTime ? now : backup.taken(), progress);
     Map<String, Copy> byName = all.stream().collect(Collectors.toMap(Copy::name, copy -> copy));
     LongAdder uploadedBytes = new LongAdder();
-    Staging staging = adoption.staging(progress);
+    Staging staging = adoption.staging();
     List<List<SegmentRef>> segments =
         staging.copy(
             Adoption.segmentsOf(graph.manifests(), graph.catalog()),

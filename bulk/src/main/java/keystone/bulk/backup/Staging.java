@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts a restore's objects in the new cluster's bucket, under names that follow from their sources.
  * So a restore that is run again makes only what is missing (A11). Its methods block.
+ *
+ * @param salt empty, unless nothing of an earlier run may be used
  */
-record Staging(BlobStore blobs, BucketLayout layout, Progress progress) {
+record Staging(BlobStore blobs, BucketLayout layout, String salt, Progress progress) {
   /** Makes an object of the new cluster from one of the source. */
   interface Copier {
     void copy(String name, long sizeBytes, String newName) throws IOException;
@@ -54,7 +56,7 @@ record Staging(BlobStore blobs, BucketLayout layout, Progress progress) {
         String source = identity.apply(name);
         if (source != null) {
           String newName =
-              layout.stagingPrefix(partition, source)
+              layout.stagingPrefix(partition, source + salt)
                   + object.getValue()
                   + KeyTermFiles.suffixOf(name);
           newNames.put(name, newName);
@@ -94,7 +96,7 @@ record Staging(BlobStore blobs, BucketLayout layout, Progress progress) {
    * @param work is given the start of its objects' names
    */
   List<SegmentRef> once(int partition, String source, Function<String, List<SegmentRef>> work) {
-    String prefix = layout.stagingPrefix(partition, source);
+    String prefix = layout.stagingPrefix(partition, source + salt);
     String receipt = prefix + "made";
     Optional<BlobInfo> earlier = Copies.find(blobs, receipt);
     if (earlier.isPresent()) {

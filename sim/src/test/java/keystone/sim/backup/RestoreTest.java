@@ -2,14 +2,12 @@ package keystone.sim.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
@@ -17,12 +15,16 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.bulk.backup.PointChoice;
 import keystone.model.access.AccessPolicy;
+import keystone.store.history.Description;
+import keystone.store.history.HistoryLayout;
 import keystone.store.history.StoredHistory;
+import keystone.store.manifest.BucketLayout;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores that are interrupted, or that meet damage or a cluster with users (A9, K8). */
 @Timeout(900)
@@ -68,20 +70,59 @@ final class RestoreTest {
         .hasMessageContaining("has been written to");
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
   @Test
-  @Tag("known-issue")
-  void aRunThatDiedBetweenTheSchemaAndTheAttachIsFinishedByTheNext() {
+  void soIsOneThatDiedBetweenTheSchemaAndTheAttach() {
+    source.run("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.name IS UNIQUE");
+    source.run("CREATE INDEX FOR (p:Person) ON (p.age)");
+    awaitArchive();
     dieBefore("history/heirs/.*");
 
-    Throwable refusal = catchThrowable(() -> target.restoreInPlace(bucket, latest));
+    target.restoreInPlace(bucket, latest);
 
-    if (refusal != null) {
-      assertThat(refusal).hasMessageContaining("the schema and no graph");
-      assertThat(target.history().inheritance().clusters()).isEmpty();
-    }
-    assumeTrue(refusal == null, "Known issue: the cluster must be discarded");
+    assertThat(target.erase()).isEqualTo(BucketResidue.NONE);
     assertThat(target.run(NAMES)).containsExactly("Ada");
+    assertThatThrownBy(() -> target.run("CREATE (:Person {name: 'Ada'})"))
+        .hasMessageContaining("already exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"CREATE (:Person {name: 'Stray'})", "CREATE INDEX FOR (p:Person) ON (p.name)"})
+  void butNotOnceThatClusterHasBeenChanged(String change) {
+    dieBefore("history/heirs/.*");
+    target.until(() -> target.catalog().fences().isEmpty());
+    target.run(change);
+
+    assertThatThrownBy(() -> target.restoreInPlace(bucket, latest))
+        .hasMessageContaining("Restore into a new one");
+    assertThat(target.history().inheritance().clusters()).isEmpty();
+  }
+
+  @Test
+  void aClusterThatCanStillTakeAnotherGraphIsNoHeir() {
+    dieBefore("history/restores/.*/from-.*");
+    target.restoreByCopy(bucket, latest);
+    Site heir = new Site(estate, 3, bucket);
+
+    heir.restoreInPlace(bucket, latest);
+
+    assertThat(heir.history().inheritance().clusters()).containsExactly(source.id());
+  }
+
+  @Test
+  void aRebuildStartsOnlyFromACheckpointThatTheDirectoryLists() {
+    source.loseDisks();
+    long version = source.history().archive().frontier();
+    bucket
+        .put(
+            new HistoryLayout(source.id(), 0).description(version, 0, 7),
+            ByteBuffer.allocate(1),
+            Priority.BACKGROUND)
+        .join();
+
+    source.rebuild();
+
+    assertThat(source.run(NAMES)).containsExactly("Ada");
   }
 
   @Test
@@ -90,7 +131,9 @@ final class RestoreTest {
     source.run("CREATE (:Person {name: 'Grace'})");
     awaitArchive();
     source.lose();
-    bucket.delete(objectOf("stale").getKey()).join();
+    Description stale =
+        new StoredHistory(bucket).named(source.id(), "stale").orElseThrow().checkpoint();
+    bucket.delete(stale.objectSizes().firstKey()).join();
 
     target.restoreByCopy(bucket, latest);
 
@@ -99,15 +142,22 @@ final class RestoreTest {
 
   @Test
   void aDamagedBackupIsNeitherCopiedNorUsedInPlace() {
-    source.run("CALL keystone.checkpoint('backup:monday')");
-    Map.Entry<String, Long> object = objectOf("backup:monday");
+    Site away = new Site(estate, 3, new MemoryBlobStore(Runnable::run));
+    source.backUp(away.bucket, "monday", 1, 1);
+    BlobInfo object =
+        away.bucket.list("").join().stream()
+            .filter(each -> BucketLayout.isOfGraph(each.name()))
+            .findFirst()
+            .orElseThrow();
     byte[] bytes =
-        bucket.get(object.getKey(), 0, object.getValue().intValue(), Urgency.BACKGROUND).join();
+        away.bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join();
     bytes[12] ^= 1;
-    bucket.put(object.getKey(), ByteBuffer.wrap(bytes), Priority.BACKGROUND).join();
+    away.bucket.put(object.name(), ByteBuffer.wrap(bytes), Priority.BACKGROUND).join();
 
-    assertThatThrownBy(() -> target.restoreByCopy(bucket, latest)).hasMessageContaining("corrupt");
-    assertThatThrownBy(() -> target.restoreInPlace(bucket, latest)).hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> target.restoreByCopy(away.bucket, latest))
+        .hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> away.restoreInPlace(away.bucket, latest))
+        .hasMessageContaining("corrupt");
   }
 
   @Test
@@ -125,15 +175,6 @@ final class RestoreTest {
     assertThat(restored.role("operators")).isNotNull();
     assertThat(restored.withRole("operators", null)).isEqualTo(source.catalog().access());
     assertThat(target.catalog().user("root")).isNotNull();
-  }
-
-  private Map.Entry<String, Long> objectOf(String checkpoint) {
-    return new StoredHistory(bucket)
-        .named(source.id(), checkpoint)
-        .orElseThrow()
-        .checkpoint()
-        .objectSizes()
-        .firstEntry();
   }
 
   private void dieBefore(String upload) {

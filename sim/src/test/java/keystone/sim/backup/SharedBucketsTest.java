@@ -69,7 +69,7 @@ final class SharedBucketsTest {
   }
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("seeds", 4));
+    return LongStream.rangeClosed(1, Long.getLong("buckets.seeds", 4));
   }
 
   @ParameterizedTest
@@ -112,7 +112,8 @@ final class SharedBucketsTest {
       }
       case 5 -> {
         tell(cluster, "is rebuilt");
-        cluster.site.loseDisksAndRebuild();
+        cluster.site.loseDisks();
+        cluster.site.rebuild();
       }
       case 6, 7 -> {
         write(cluster);

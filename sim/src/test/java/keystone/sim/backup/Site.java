@@ -159,13 +159,16 @@ final class Site {
     until(() -> ownerEpoch() == next.ownerEpoch() && isWhole());
   }
 
-  void loseDisksAndRebuild() {
+  void loseDisks() {
     for (Machine node : cluster.storage()) {
       node.losePower();
       node.swapDisk(simulation.newDisk());
       node.start();
     }
     estate.runFor(Duration.ofSeconds(3));
+  }
+
+  void rebuild() {
     command(session ->
         session.call(_ -> {
           Rebuild rebuild =
