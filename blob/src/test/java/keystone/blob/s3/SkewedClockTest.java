@@ -72,7 +72,9 @@ final class SkewedClockTest {
     String body =
         !timely
             ? "<Error><Code>RequestTimeTooSkewed</Code></Error>"
-            : head.getFirst().contains("list-type") ? "<ListBucketResult/>" : "x";
+            : head.getFirst().contains("list-type")
+                ? "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+                : "x";
     return "HTTP/1.1 %d X\r\nDate: %s\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s"
         .formatted(timely ? 200 : 403, DATE.format(now), body.length(), body);
   }
