@@ -137,6 +137,7 @@ final class QueryStatement implements PreparedStatement {
       graph.batches().startAgain();
     }
 
+    graph.noteNamed(plan.matchedLabels(), plan.unknownNames());
     Profile profile = isProfiled() ? new Profile() : null;
     try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {
       for (int i = 0; i < plan.parameters().size(); i++) {

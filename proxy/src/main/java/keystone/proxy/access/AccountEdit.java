@@ -3,6 +3,7 @@ package keystone.proxy.access;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.Catalog;
 import keystone.wire.directory.Accounts;
@@ -15,9 +16,9 @@ import keystone.wire.directory.SessionCommand;
  * @param precondition what must still be true of the committed catalog
  */
 public record AccountEdit(
-    SessionCommand.AccountChange change, String action, Predicate<Catalog> precondition) {
+    List<SessionCommand.AccountChange> changes, String action, Predicate<Catalog> precondition) {
   AccountEdit(SessionCommand.AccountChange change, String action) {
-    this(change, action, _ -> true);
+    this(List.of(change), action, _ -> true);
   }
 
   /**
@@ -26,16 +27,25 @@ public record AccountEdit(
    */
   AccountEdit concerning(List<String> roles, AccessPolicy policy, Clearance rights) {
     Rank.of(roles, policy).requireOf(rights);
-    return new AccountEdit(
-        change,
-        action,
+    return and(
+        List.of(),
         committed -> Rank.of(roles, committed.access()).isHeldWith(rights.principal().rights));
+  }
+
+  AccountEdit and(List<SessionCommand.AccountChange> more, Predicate<Catalog> condition) {
+    return new AccountEdit(
+        Stream.concat(changes.stream(), more.stream()).toList(),
+        action,
+        precondition.and(condition));
   }
 
   /** Where a transaction keeps its edits. */
   public interface Holder {
     /** The users and teams, with the edits so far. */
     Accounts accounts();
+
+    /** The roles without those edits. */
+    AccessPolicy committedPolicy();
 
     /** Keeps the edit that a call asks for, or throws if the directory would refuse it. */
     void hold(List<?> call, Supplier<AccountEdit> edit);

@@ -2,12 +2,14 @@ package keystone.proxy.access;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
+import keystone.model.read.ReadSpec;
 
 /**
  * An audit rule, by the tokens of a catalog.
@@ -16,12 +18,9 @@ import keystone.model.catalog.Tokens;
  * @param keyed those among them whose key is its property
  */
 record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
-  /** Leaves out those about a property that nothing has. */
+
   static List<AuditRule> of(Catalog catalog) {
-    return catalog.access().audited().stream()
-        .map(rule -> of(rule, catalog))
-        .filter(rule -> rule.source.property() == null || rule.property != Catalog.UNKNOWN)
-        .toList();
+    return catalog.access().audited().stream().map(rule -> of(rule, catalog)).toList();
   }
 
   private static AuditRule of(Privilege rule, Catalog catalog) {
@@ -48,6 +47,14 @@ record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
 
   boolean is(Action action, Target target) {
     return source.action() == action && source.target() == target;
+  }
+
+  /** Whether it covers a token that passes a test: this one, or any if it stands for all. */
+  boolean covers(int token, IntPredicate test) {
+    return (isOnWholeElements() || property != Catalog.UNKNOWN)
+        && (token == ReadSpec.ANY_LABEL
+            ? tokens.stream().anyMatch(test)
+            : token >= 0 && tokens.get(token) && test.test(token));
   }
 
   boolean isOnWholeElements() {

@@ -39,7 +39,7 @@ public final class AuditTrail {
   public void failed(KeystoneException failure) {
     switch (failure.code()) {
       case FORBIDDEN, PASSWORD_EXPIRED, SIGN_IN_EXPIRED ->
-          write("refusal", "was refused (" + failure.getMessage() + ")");
+          write("refusal", "was refused (" + withoutNames(failure.getMessage()) + ")");
       case OUTCOME_UNKNOWN -> end("commit", "asked to commit, with an unknown outcome");
       default -> {}
     }
@@ -67,6 +67,11 @@ public final class AuditTrail {
     String name = rule.name() == null ? "" : ":" + rule.name();
     return (rule.target() == Target.NODE ? "(" + name + ")" : "[" + name + "]")
         + (rule.property() == null ? "" : "." + rule.property());
+  }
+
+  /** A refusal quotes its names, and a stored value or a parameter may have given any of them. */
+  private static String withoutNames(String refusal) {
+    return refusal.replaceFirst("(?s) '.*'", " ?");
   }
 
   private void end(String event, String what) {

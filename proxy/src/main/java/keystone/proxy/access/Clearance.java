@@ -2,13 +2,16 @@ package keystone.proxy.access;
 
 import static keystone.proxy.access.Rights.forbidden;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
@@ -16,15 +19,16 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.access.Reliance.Need;
 import keystone.query.PreparedStatement;
-import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.query.graph.Visibility;
+import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's rights, and all that it has needed them for, so that other rights can be held
- * against what it has already done.
+ * against what it has already done. Whatever it reads or writes, by any path, is noted here, for
+ * the audit too.
  */
 public final class Clearance {
   private static final Set<String> SETTING_PASSWORDS =
@@ -41,7 +45,7 @@ public final class Clearance {
   private final Standing standing;
 
   /** Of the current try of the current statement. */
-  final Reliance unsettled = new Reliance();
+  private final Reliance unsettled = new Reliance();
 
   /** Null while nothing is audited. */
   @Nullable AuditedAccess audited;
@@ -173,36 +177,74 @@ public final class Clearance {
             .toList());
   }
 
+  /** Equal for as long as the user may see the same. */
+  public Object sight() {
+    return principal().readsAll ? Rights.ALL : principal().rights;
+  }
+
   public Visibility visibility(Catalog catalog) {
     return principal().readsAll ? Visibility.ALL : principal().graph(catalog);
   }
 
-  /** Comes before a read that goes round {@link #open}, and may give anything that is visible. */
-  public void readsEverything(Catalog catalog) {
-    unsettled.read.addLabel(ReadSpec.ANY_LABEL);
-    unsettled.read.addType(ReadSpec.ANY_LABEL);
-    if (audited != null) {
-      audited.reading(Target.NODE, ReadSpec.ANY_LABEL, _ -> true, visibility(catalog));
-      audited.reading(Target.RELATIONSHIP, ReadSpec.ANY_LABEL, _ -> true, visibility(catalog));
-    }
-  }
-
   /** Starts a read of the part of a graph that the user may see. */
-  public Read open(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
-    unsettled.read.add(spec, input);
-    Read visible = openVisible(graph, spec, input, guess);
-    return audited == null
-        ? visible
-        : audited.reading(spec, input, visible, visibility(graph.catalog()));
+  public Read open(RawGraph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    ReadScope scope = new ReadScope(this, graph.catalog());
+    scope.of(spec, input);
+    Read visible =
+        principal().readsAll
+            ? graph.storage().open(spec, input, guess)
+            : new ReadFilter(principal().graph(graph.catalog()), graph).open(spec, input, guess);
+    return audited == null ? visible : scope.withEnds(spec, visible);
   }
 
-  private Read openVisible(Graph graph, ReadSpec spec, ReadInput input, Guess guess) {
-    if (principal().readsAll) {
-      return graph.openUnfiltered(spec, input, guess);
+  /** Comes before a read that goes round {@link #open}, or that an earlier transaction made. */
+  public void reads(ReadSpec spec, ReadInput input, Catalog catalog) {
+    new ReadScope(this, catalog).of(spec, input);
+  }
+
+  /** The same for one that may give anything that is visible. */
+  public void readsEverything(Catalog catalog) {
+    new ReadScope(this, catalog).everything();
+  }
+
+  /** Comes before a statement that matches these labels, and reads these names without tokens. */
+  public void readsNames(BitSet labels, List<UnknownName> unknown, Catalog catalog) {
+    new ReadScope(this, catalog).named(labels, unknown);
+  }
+
+  /** Comes before edges of a type, or of any, are deleted without being read. */
+  public void deletesEdges(int type) {
+    noteWrite(Target.RELATIONSHIP, type, null);
+  }
+
+  /** The token may stand for any label or type. */
+  void noteRead(Target target, int token, IntPredicate properties, Catalog catalog) {
+    unsettled.read.add(target, token);
+    if (audited != null) {
+      audited.reading(target, token, properties, visibility(catalog));
     }
-    Catalog catalog = graph.catalog();
-    return new ReadFilter(
-            principal().graph(catalog), catalog, graph::openUnfiltered, graph::checkpoint)
-        .open(spec, input, guess);
+  }
+
+  /** Nothing has that name, so no right decides the answer. */
+  void noteRead(UnknownName name) {
+    if (audited != null) {
+      audited.reading(name);
+    }
+  }
+
+  /**
+   * For a read whose rows will tell their labels. The audit can wait for those, but the read keeps
+   * the rights that it was opened with.
+   */
+  void expectAnyLabel() {
+    unsettled.read.add(Target.NODE, ReadSpec.ANY_LABEL);
+  }
+
+  /** Null stands for all properties. */
+  void noteWrite(Target target, int token, @Nullable PropertyMap properties) {
+    unsettled.written.add(target, token);
+    if (audited != null) {
+      audited.writing(target, token, properties);
+    }
   }
 }

@@ -47,6 +47,19 @@ public record Identity(String user, String team, Credential credential) {
     return new Identity(name, impersonated(name, catalog).team(), new Impersonation(this));
   }
 
+  /** What tells its user from any other that has had the name. A rename keeps it. */
+  public String idIn(Catalog catalog) {
+    if (credential instanceof Password(String hash)) {
+      return Passwords.idIn(hash);
+    }
+    User stored = credential instanceof Token ? null : catalog.user(user);
+    return stored == null ? "name:" + user : idOf(stored);
+  }
+
+  public static String idOf(User user) {
+    return Passwords.idIn(user.passwordHash());
+  }
+
   /** Whether it acts as the user of that name. */
   boolean is(String name) {
     return user.equals(name);

@@ -8,13 +8,20 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
+import keystone.model.Strings;
 import keystone.model.io.FormatException;
 
-/** Salted PBKDF2 hashes. They are slow by design, so they must not run on a loop. */
+/**
+ * Salted PBKDF2 hashes. They are slow by design, so they must not run on a loop.
+ *
+ * <p>A user's <em>id</em> is the start of its first salt. Each later salt is that id and a whole
+ * new one.
+ */
 public final class Passwords {
   private static final String SCHEME = "pbkdf2-sha512";
   private static final int ITERATIONS = 210_000;
   private static final int SALT_BYTES = 16;
+  private static final int ID_BYTES = 9;
   private static final int HASH_BITS = 256;
 
   /** Matches no password, and takes as long to say so as a real hash does. */
@@ -23,9 +30,22 @@ public final class Passwords {
   private Passwords() {}
 
   public static String hash(String password) {
-    byte[] salt = new byte[SALT_BYTES];
+    return hash(password, "");
+  }
+
+  /** Takes the user's former hash, or an empty one for a new user. */
+  static String hash(String password, String former) {
+    byte[] id = Base64.getDecoder().decode(idIn(former));
+    byte[] salt = new byte[id.length + SALT_BYTES];
     new SecureRandom().nextBytes(salt);
+    System.arraycopy(id, 0, salt, 0, id.length);
     return format(salt, derive(password, salt, ITERATIONS));
+  }
+
+  /** The id of a hash's user, in Base64. Empty if there is no hash. */
+  static String idIn(String stored) {
+    String[] parts = stored.split(":", -1);
+    return parts.length < 3 ? "" : Strings.cut(parts[2], ID_BYTES / 3 * 4);
   }
 
   static boolean matches(String password, String stored) {

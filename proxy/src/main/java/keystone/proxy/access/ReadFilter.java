@@ -30,12 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read that can meet nothing hidden goes on as it is. Hidden types and properties are taken
  * out of any other, and what storage cannot decide is left to {@link VisibleRows}.
- *
- * @param storage starts reads that see everything
- * @param checkpoint is run between chunks that give no row
  */
-record ReadFilter(
-    VisibleGraph graph, Catalog catalog, EntryTable.Reader storage, Runnable checkpoint) {
+record ReadFilter(VisibleGraph graph, RawGraph raw) {
   private static final int MOST_LABELS_APART = 16;
 
   Read open(ReadSpec spec, ReadInput input, Guess guess) {
@@ -79,7 +75,7 @@ record ReadFilter(
     if (edges.hidesSome() && !edges.hidesAll()) {
       IntStream types =
           expand.types().length == 0
-              ? IntStream.range(0, catalog.types().names().size())
+              ? IntStream.range(0, raw.catalog().types().names().size())
               : Arrays.stream(expand.types());
       return expand(
           expand.along(types.filter(graph::showsEdges).toArray(), expand.farLabel()), input);
@@ -106,7 +102,7 @@ record ReadFilter(
   private Read open(ReadSpec spec, ReadInput input, Guess guess, Shown own, Shown near, Shown far) {
     boolean dropsRows = own.hidesSome() || near.hidesSome() || far.hidesSome();
     if (!dropsRows && readsOnlyWhatShows(spec, own)) {
-      return storage.open(spec, input, guess);
+      return raw.storage().open(spec, input, guess);
     }
     if (own.hidesAll()
         || near.hidesAll()
@@ -116,7 +112,7 @@ record ReadFilter(
     }
     ReadSpec blind = withoutHidden(spec, own);
     return !dropsRows && readsOnlyWhatShows(blind, own)
-        ? storage.open(blind, input, guess)
+        ? raw.storage().open(blind, input, guess)
         : new VisibleRows(this, blind, input, own, near, far);
   }
 
@@ -150,7 +146,7 @@ record ReadFilter(
     Rows all = new Rows(spec.projection(), input.size());
     Projection whole = new Projection(false, false, spec.projection().properties(), true, false);
     try (Read read =
-        storage.open(spec.with(spec.filters(), Limit.NONE, whole), input, Guess.NONE)) {
+        raw.storage().open(spec.with(spec.filters(), Limit.NONE, whole), input, Guess.NONE)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int row = 0; row < rows.groupCount(); row++) {
           PropertyMap entry = rows.wholeRows().get(row);
@@ -171,9 +167,9 @@ record ReadFilter(
   }
 
   private boolean showsValues(int entryLabel, int ownerLabel, @Nullable ReadableProperties owner) {
-    int key = catalog.keyProperty(ownerLabel);
+    int key = raw.catalog().keyProperty(ownerLabel);
     return owner != null
-        && catalog.uniques().stream()
+        && raw.catalog().uniques().stream()
             .anyMatch(unique ->
                 unique.entryLabel() == entryLabel
                     && unique.properties().stream()
@@ -184,6 +180,20 @@ record ReadFilter(
    * For each of these vertices, what shows of it, or null. It reads their marks if those decide.
    */
   IntFunction<@Nullable ReadableProperties> readableOf(VertexColumn vertices) {
+    IntFunction<@Nullable ReadableProperties> then = readableIn(raw.storage(), vertices, null);
+    IntFunction<@Nullable ReadableProperties> today = readableToday(vertices);
+    return row -> ReadableProperties.inBoth(then.apply(row), today.apply(row));
+  }
+
+  /** At a checkpoint, no more shows of a vertex than the labels that it has today allow. */
+  IntFunction<@Nullable ReadableProperties> readableToday(VertexColumn vertices) {
+    return raw.today() == null
+        ? _ -> ReadableProperties.ALL
+        : readableIn(raw.today(), vertices, ReadableProperties.ALL);
+  }
+
+  private IntFunction<@Nullable ReadableProperties> readableIn(
+      EntryTable.Reader version, VertexColumn vertices, @Nullable ReadableProperties ifAbsent) {
     Map<VertexId, PropertyMap> marks = new LinkedHashMap<>();
     for (int row = 0; graph.marks().length > 0 && row < vertices.size(); row++) {
       if (graph.label(vertices.label(row)).byMarks()) {
@@ -197,7 +207,7 @@ record ReadFilter(
     ReadSpec fetch =
         new ReadSpec.Fetch(List.of(), new Projection(false, false, graph.marks(), false, false));
     marks.clear();
-    try (Read read = storage.open(fetch, ReadInput.of(asked), Guess.NONE)) {
+    try (Read read = version.open(fetch, ReadInput.of(asked), Guess.NONE)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int row = 0; row < rows.groupCount(); row++) {
           marks.put(asked.get(rows.input(row)), marksIn(rows, row));
@@ -209,7 +219,7 @@ record ReadFilter(
           graph.label(vertices.label(row)).byMarks()
               ? marks.get(vertices.get(row))
               : PropertyMap.EMPTY;
-      return own == null ? null : graph.ofVertex(vertices.label(row), own);
+      return own == null ? ifAbsent : graph.ofVertex(vertices.label(row), own);
     };
   }
 

@@ -1,9 +1,12 @@
 package keystone.proxy.access;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.access.Action;
+import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
@@ -31,12 +34,14 @@ public record SchemaRights(Clearance clearance, Graph graph) {
                 requireOwn(
                     Action.DROP_INDEX, index.onEdges(), catalog.subjectsOf(index), List.of()));
       }
-      case SchemaCommand.CreateConstraint constraint ->
-          requireOwn(
-              Action.CREATE_CONSTRAINT,
-              constraint.type().onEdges(),
-              List.of(constraint.label()),
-              constraint.properties());
+      case SchemaCommand.CreateConstraint constraint -> {
+        requireOwn(
+            Action.CREATE_CONSTRAINT,
+            constraint.type().onEdges(),
+            List.of(constraint.label()),
+            constraint.properties());
+        noteBuild(constraint);
+      }
       case SchemaCommand.DropConstraint drop -> {
         clearance.require(Action.DROP_CONSTRAINT, "change the schema");
         Unique unique = catalog.unique(drop.name());
@@ -88,20 +93,38 @@ public record SchemaRights(Clearance clearance, Graph graph) {
     }
   }
 
-  /** A constraint's build tells of the elements that break it. */
-  private boolean seesAll(boolean onEdges, String name, List<String> properties) {
+  /** A constraint's build reads as the system, and tells of the elements that break it. */
+  private void noteBuild(SchemaCommand.CreateConstraint constraint) {
     Catalog catalog = graph.catalog();
+    Set<Integer> told = toldBy(constraint.properties()).boxed().collect(Collectors.toSet());
+    if (constraint.type().onEdges()) {
+      clearance.noteRead(
+          Target.RELATIONSHIP, catalog.types().token(constraint.label()), told::contains, catalog);
+    } else {
+      carriersOf(constraint.label())
+          .forEach(carrier -> clearance.noteRead(Target.NODE, carrier, told::contains, catalog));
+    }
+  }
+
+  private boolean seesAll(boolean onEdges, String name, List<String> properties) {
     if (onEdges) {
       return graph.visibility().showsAllVertices(ReadSpec.ANY_LABEL, Filter.KEY);
     }
-    int[] told =
-        IntStream.concat(
-                IntStream.of(Filter.KEY), properties.stream().mapToInt(catalog.properties()::token))
-            .toArray();
+    int[] told = toldBy(properties).toArray();
+    return carriersOf(name).allMatch(carrier -> graph.visibility().showsAllVertices(carrier, told));
+  }
+
+  private IntStream toldBy(List<String> properties) {
     return IntStream.concat(
-            IntStream.of(catalog.labels().token(name)),
-            LabelMarks.giving(name, catalog.labels(), catalog.properties()).stream()
-                .mapToInt(LabelMarks.Mark::carrier))
-        .allMatch(carrier -> graph.visibility().showsAllVertices(carrier, told));
+        IntStream.of(Filter.KEY),
+        properties.stream().mapToInt(graph.catalog().properties()::token));
+  }
+
+  private IntStream carriersOf(String label) {
+    Catalog catalog = graph.catalog();
+    return IntStream.concat(
+        IntStream.of(catalog.labels().token(label)),
+        LabelMarks.giving(label, catalog.labels(), catalog.properties()).stream()
+            .mapToInt(LabelMarks.Mark::carrier));
   }
 }

@@ -29,7 +29,7 @@ public final class TeamChanges implements Teams {
 
   @Override
   public List<Team> list() {
-    boolean all = rights.uses(Action.SHOW_USER, "see other users and teams");
+    boolean all = rights.uses(Action.ALL_DBMS_PRIVILEGES, "see other teams");
     return edits.accounts().teams().stream()
         .filter(team -> all || team.name().equals(actor.team()))
         .toList();

@@ -8,12 +8,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.access.Action;
+import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
-import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Tokens;
-import keystone.model.column.VertexColumn;
-import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 
 /** The labels and types that a transaction has read, or those that it has written. */
@@ -24,10 +22,8 @@ final class Touched {
   private final BitSet labels = new BitSet();
   private final BitSet types = new BitSet();
 
-  void addLabel(int label) {
-    if (label < NameLimits.MAX_NAMES) {
-      labels.set(label - FIRST);
-    }
+  void add(Target target, int token) {
+    (target == Target.NODE ? labels : types).set(token - FIRST);
   }
 
   void addAll(Touched other) {
@@ -38,33 +34,6 @@ final class Touched {
   void clear() {
     labels.clear();
     types.clear();
-  }
-
-  void addType(int type) {
-    types.set(type - FIRST);
-  }
-
-  void add(ReadSpec spec, ReadInput input) {
-    addLabels(input.vertices());
-    switch (spec) {
-      case ReadSpec.Fetch _ -> {}
-      case ReadSpec.Scan scan -> addLabel(scan.label());
-      case ReadSpec.EdgeScan scan -> {
-        addType(scan.type());
-        addLabel(ReadSpec.ANY_LABEL);
-      }
-      case ReadSpec.Expand expand -> {
-        addType(expand.types().length == 0 ? ReadSpec.ANY_LABEL : Catalog.UNKNOWN);
-        for (int type : expand.types()) {
-          addType(type);
-        }
-        if (input.partners() == null) {
-          addLabel(expand.farLabel());
-        } else {
-          addLabels(input.partners());
-        }
-      }
-    }
   }
 
   /** An element among these on which the former rights allowed more of some actions. */
@@ -91,10 +60,6 @@ final class Touched {
             tokens(types, catalog.types()).map(type -> Element.edge(catalog.types().name(type))))
         .filter(element -> !current.keeps(former, actions, element))
         .findFirst();
-  }
-
-  private void addLabels(VertexColumn vertices) {
-    vertices.forEachLabel(this::addLabel);
   }
 
   private static Stream<Integer> tokens(BitSet noted, Tokens all) {

@@ -107,12 +107,7 @@ public final class UserChanges implements Users {
     require(Action.RENAME_USER);
     if (Settings.exists(find(name), "user", name, ifExists)
         && Settings.mayCreate(find(newName), "user", newName, IfExisting.FAIL)) {
-      hold(
-          List.of("renameUser", name, newName),
-          newName,
-          () -> existing(name).named(text(newName, "A user's name", 1)),
-          ", who was " + name);
-      remove(name);
+      edits.hold(List.of("renameUser", name, newName), () -> renaming(existing(name), newName));
     }
   }
 
@@ -199,6 +194,14 @@ public final class UserChanges implements Users {
         });
   }
 
+  private AccountEdit renaming(User old, String newName) {
+    User renamed = old.named(text(newName, "A user's name", 1));
+    AccountEdit edit =
+        edit(newName, null, renamed, "set the user " + renamed + ", who was " + old.name())
+            .and(List.of(new SessionCommand.ReplaceUser(old.name(), old, null)), _ -> true);
+    return new NamingPrivileges(edits).afterRename(edit, old.name(), newName);
+  }
+
   private void remove(String name) {
     edits.hold(
         List.of("dropUser", name),
@@ -209,8 +212,12 @@ public final class UserChanges implements Users {
     List<String> roles = new ArrayList<>(List.of(Role.PUBLIC));
     roles.addAll(old == null ? List.of() : old.roles());
     roles.addAll(user == null ? List.of() : user.roles());
-    return new AccountEdit(new SessionCommand.ReplaceUser(name, old, user), action)
-        .concerning(roles, edits.accounts().access(), rights);
+    AccountEdit edit =
+        new AccountEdit(new SessionCommand.ReplaceUser(name, old, user), action)
+            .concerning(roles, edits.accounts().access(), rights);
+    boolean drops =
+        old != null && (user == null || !Identity.idOf(user).equals(Identity.idOf(old)));
+    return drops ? new NamingPrivileges(edits).afterDrop(edit, name) : edit;
   }
 
   private User with(Map<?, ?> settings, User base) {
@@ -218,7 +225,7 @@ public final class UserChanges implements Users {
         text(base.name(), "A user's name", 1),
         settings.containsKey("team") ? text(settings.get("team"), "A team", 1) : base.team(),
         settings.containsKey("password") || base.passwordHash().isEmpty()
-            ? hash(settings.get("password"))
+            ? hash(settings.get("password"), base.passwordHash())
             : base.passwordHash(),
         settings.containsKey("role")
             ? Stream.concat(
@@ -244,9 +251,9 @@ public final class UserChanges implements Users {
     return Optional.ofNullable(find(name)).orElseThrow(() -> Settings.missing("user", name));
   }
 
-  private String hash(@Nullable Object given) {
+  private String hash(@Nullable Object given, String former) {
     String password = text(given, "A password", MIN_PASSWORD_CHARS);
-    return hashers.call(() -> Passwords.hash(password), lifeline);
+    return hashers.call(() -> Passwords.hash(password, former), lifeline);
   }
 
   private static Stream<String> fixedRole(@Nullable Object value) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.PropertyMap;
@@ -31,6 +32,7 @@ final class VisibleGraph implements Visibility {
   private final BitSet internalProperties = new BitSet();
   private final List<LabelMarks.Mark> decidingMarks;
   private final int[] markTokens;
+  private final Set<String> shownAsSecond;
   private final int[] shownLabels;
   private final Int2ObjectMap<Shown> labels = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Shown> types = new Int2ObjectOpenHashMap<>();
@@ -45,10 +47,19 @@ final class VisibleGraph implements Visibility {
         .filter(at -> LabelMarks.isHidden(names.get(at)))
         .forEach(internalProperties::set);
     Set<String> deciding = rights.decidingLabels(Rights.READS);
-    decidingMarks =
-        LabelMarks.all(catalog.labels(), catalog.properties()).stream()
-            .filter(mark -> deciding.contains(mark.label()))
-            .toList();
+    List<LabelMarks.Mark> marks = LabelMarks.all(catalog.labels(), catalog.properties());
+    shownAsSecond =
+        marks.stream()
+            .filter(mark ->
+                rights.allows(
+                    Action.TRAVERSE,
+                    Element.vertex(
+                        catalog.labels().name(mark.carrier()),
+                        List.of(catalog.labels().name(mark.carrier()), mark.label())),
+                    null))
+            .map(LabelMarks.Mark::label)
+            .collect(Collectors.toSet());
+    decidingMarks = marks.stream().filter(mark -> deciding.contains(mark.label())).toList();
     markTokens = decidingMarks.stream().mapToInt(LabelMarks.Mark::property).toArray();
     IntStream special =
         Stream.of(
@@ -136,7 +147,8 @@ final class VisibleGraph implements Visibility {
 
   @Override
   public boolean listsLabel(String name) {
-    return rights.allows(Action.TRAVERSE, Element.vertex(name), null);
+    return rights.allows(Action.TRAVERSE, Element.vertex(name), null)
+        || shownAsSecond.contains(name);
   }
 
   @Override

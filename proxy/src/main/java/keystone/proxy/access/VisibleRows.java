@@ -60,7 +60,10 @@ final class VisibleRows implements Read {
     Projection asked =
         new Projection(vertices, wanted.edgeIds(), columns.toIntArray(), wanted.wholeRows(), false);
     read =
-        filter.storage().open(spec.with(sent, spec.limit().unbounded(), asked), input, Guess.NONE);
+        filter
+            .raw()
+            .storage()
+            .open(spec.with(sent, spec.limit().unbounded(), asked), input, Guess.NONE);
   }
 
   /** The properties without which no element passes a read's tests. */
@@ -82,7 +85,7 @@ final class VisibleRows implements Read {
       if (shown.groupCount() > 0) {
         return shown;
       }
-      filter.checkpoint().run();
+      filter.raw().checkpoint().run();
     }
     return null;
   }
@@ -91,13 +94,18 @@ final class VisibleRows implements Read {
     IntPredicate farShows = far.hidesSome() ? shows(all.vertices()) : _ -> true;
     IntPredicate nearShows =
         near.hidesSome() ? shows(spec.isScan() ? all.starts() : inputsOf(all)) : _ -> true;
+    IntFunction<@Nullable ReadableProperties> today =
+        own.byMarks() && filter.raw().today() != null
+            ? filter.readableToday(spec.isScan() ? all.vertices() : inputsOf(all))
+            : _ -> ReadableProperties.ALL;
     Rows shown = new Rows(spec.projection(), all.size());
     for (int group = 0; group < all.groupCount(); group++) {
       int count = 0;
       for (int row = all.start(group); row < all.end(group); row++) {
         ReadableProperties readable =
             farShows.test(row) && nearShows.test(spec.isScan() ? row : group)
-                ? readableOf(all, group, row)
+                ? ReadableProperties.inBoth(
+                    readableOf(all, group, row), today.apply(spec.isScan() ? row : group))
                 : null;
         if (readable != null && passes(all, group, row, readable)) {
           shown.addFrom(all, row, spec.projection(), readable);

@@ -11,6 +11,7 @@ import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.read.ReadSpec;
 import keystone.model.value.EdgeValue;
 import keystone.query.graph.WriteGuard;
 import keystone.wire.directory.SessionCommand;
@@ -68,6 +69,9 @@ public final class WriteRights implements WriteGuard {
 
   @Override
   public void relabelling(VertexId vertex, String label, boolean present) {
+    if (clearance.audited != null) {
+      clearance.audited.relabelling(label);
+    }
     if (!isFree(vertex, PropertyMap.EMPTY)
         && !allows(present ? Action.SET_LABEL : Action.REMOVE_LABEL, carrierOf(vertex), label)) {
       throw Rights.forbidden((present ? "set" : "remove") + " the label '" + label + "'");
@@ -99,6 +103,7 @@ public final class WriteRights implements WriteGuard {
                     rights.allows(Action.TRAVERSE, element, null)
                         && (element.target() == Privilege.Target.NODE
                             || rights.allows(Action.DELETE, element, null))));
+    clearance.deletesEdges(ReadSpec.ANY_LABEL);
   }
 
   /** A name is never freed, and changes others' plans, so a refused write must not make one. */
@@ -167,18 +172,12 @@ public final class WriteRights implements WriteGuard {
    * Notes a write of some properties, or with null of all, and returns whether it needs no check.
    */
   private boolean isFree(VertexId vertex, @Nullable PropertyMap properties) {
-    if (clearance.audited != null) {
-      clearance.audited.writing(Target.NODE, vertex.label(), properties);
-    }
-    clearance.unsettled.written.addLabel(vertex.label());
+    clearance.noteWrite(Target.NODE, vertex.label(), properties);
     return clearance.principal().writesAll;
   }
 
   private boolean isFree(EdgeValue edge, @Nullable PropertyMap properties) {
-    if (clearance.audited != null) {
-      clearance.audited.writing(Target.RELATIONSHIP, edge.type(), properties);
-    }
-    clearance.unsettled.written.addType(edge.type());
+    clearance.noteWrite(Target.RELATIONSHIP, edge.type(), properties);
     return clearance.principal().writesAll;
   }
 

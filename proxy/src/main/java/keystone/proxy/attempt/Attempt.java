@@ -1,6 +1,7 @@
 package keystone.proxy.attempt;
 
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ValueTooLarge;
 import keystone.proxy.access.Clearance;
+import keystone.proxy.access.RawGraph;
 import keystone.proxy.access.WriteRights;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
@@ -48,6 +50,7 @@ import keystone.query.graph.Visibility;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
+import keystone.query.result.UnknownName;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,7 @@ public final class Attempt implements Graph {
   private final Inputs inputs;
 
   private final ReadView view;
+  private final @Nullable Present present;
   private final MemoryBudget.Account memory;
   private final WriteSet writes = new WriteSet();
   private final Set<PreparedStatement> statements =
@@ -105,9 +109,13 @@ public final class Attempt implements Graph {
     this.speculation = speculation;
     this.catalog = snapshot.catalog();
     TransactionMeter meter = lifeline.meter() instanceof TransactionMeter own ? own : null;
-    this.view = new ReadView(snapshot, lifeline, meter == null ? () -> {} : meter::noteColdRead);
+
     this.memory = services.memory().open(meter == null ? null : meter.account());
-    view.chargeRepliesTo(memory);
+    this.view = viewOf(snapshot, meter);
+    this.present =
+        snapshot.isOfCheckpoint()
+            ? new Present(services, catalog, lifeline, today -> viewOf(today, meter))
+            : null;
     inputs.rewind();
     switch (mode) {
       case AttemptMode.ReadOnly _, AttemptMode.Batched _ -> view.willOnlyRead();
@@ -117,6 +125,13 @@ public final class Attempt implements Graph {
     if (speculation instanceof SpeculativeRead read) {
       read.attach(view);
     }
+  }
+
+  private ReadView viewOf(Snapshot snapshot, @Nullable TransactionMeter meter) {
+    ReadView made =
+        new ReadView(snapshot, lifeline, meter == null ? () -> {} : meter::noteColdRead);
+    made.chargeRepliesTo(memory);
+    return made;
   }
 
   public Snapshot snapshot() {
@@ -213,6 +228,9 @@ public final class Attempt implements Graph {
   /** Comes before a long wait, after which it reads no more. A snapshot holds flushes back. */
   public void releaseSnapshot() {
     view.close();
+    if (present != null) {
+      present.release();
+    }
   }
 
   public CatalogDraft draft() {
@@ -232,7 +250,7 @@ public final class Attempt implements Graph {
 
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
   public void release() {
-    view.close();
+    releaseSnapshot();
     memory.shrinkTo(0);
   }
 
@@ -254,11 +272,35 @@ public final class Attempt implements Graph {
   @Override
   public Read open(ReadSpec spec, ReadInput input, Guess guess) {
     caller.reviewRights();
-    return rights.open(this, spec, input, guess);
+    return rights.open(
+        new RawGraph(judgedCatalog(), this::openStored, present, this::checkpoint),
+        spec,
+        input,
+        guess);
   }
 
   @Override
-  public Read openUnfiltered(ReadSpec planned, ReadInput input, Guess guess) {
+  public Read openUnfiltered(ReadSpec spec, ReadInput input, Guess guess) {
+    rights.reads(spec, input, judgedCatalog());
+    return openStored(spec, input, guess);
+  }
+
+  @Override
+  public void noteRecalled(ReadSpec scan) {
+    rights.reads(scan, ReadInput.NONE, judgedCatalog());
+  }
+
+  @Override
+  public void noteNamed(BitSet labels, List<UnknownName> unknown) {
+    rights.readsNames(labels, unknown, judgedCatalog());
+  }
+
+  /** With every name that can decide what the user sees. */
+  private Catalog judgedCatalog() {
+    return present == null ? catalog : present.catalog;
+  }
+
+  private Read openStored(ReadSpec planned, ReadInput input, Guess guess) {
     // Naming a new label brings a later catalog, but every read must have its snapshot's cutoffs.
     ReadSpec spec =
         planned.withoutExpired(draft == null ? view.snapshot().catalog() : draft.catalog());
@@ -291,7 +333,7 @@ public final class Attempt implements Graph {
 
   @Override
   public Visibility visibility() {
-    return rights.visibility(catalog);
+    return rights.visibility(judgedCatalog());
   }
 
   @Override

@@ -56,6 +56,7 @@ public final class CheckpointSnapshots {
     Snapshot snapshot =
         new Snapshot(version, catalog.version(), catalog.version(), new AtomicLong());
     snapshot.makeLasting();
+    snapshot.markOfCheckpoint();
     directory.followMovesDuring(snapshot);
     return snapshot;
   }

@@ -20,6 +20,7 @@ public final class Snapshot {
   private volatile boolean lasting;
   private volatile boolean pinned;
   private int readers;
+  private boolean ofCheckpoint;
   long takenNanos;
 
   /** The sequences number the transactions of the version's session. */
@@ -89,6 +90,14 @@ public final class Snapshot {
   /** Has it pinned at once, for a long read that should hold no flush back. */
   public void makeLasting() {
     lasting = true;
+  }
+
+  public boolean isOfCheckpoint() {
+    return ofCheckpoint;
+  }
+
+  void markOfCheckpoint() {
+    ofCheckpoint = true;
   }
 
   public boolean isLasting() {

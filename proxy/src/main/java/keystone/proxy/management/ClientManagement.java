@@ -3,13 +3,13 @@ package keystone.proxy.management;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.access.AccessPolicy;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
@@ -56,14 +56,11 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   @Override
   public ProjectedGraphs.Own projectedGraphs() {
-    Object sight =
-        attempt.visibility().hidesAnything()
-            ? Arrays.asList(
-                attempt.catalog().access(),
-                attempt.catalog().user(attempt.userName()),
-                rights().roles())
-            : List.of();
-    return services.graphs().new Own(attempt.userName(), sight, attempt::holdBeyondEnd);
+    return services.graphs()
+    .new Own(
+        caller.identity().idIn(services.directory().latestCatalog()),
+        rights().sight(),
+        attempt::holdBeyondEnd);
   }
 
   @Override
@@ -84,6 +81,9 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   @Override
   public void changeExpiry(ExpiryChange change) {
     changeTime(List.of(change), changes -> changes.plan(change));
+    if (!(change instanceof ExpiryChange.Stop)) {
+      rights().deletesEdges(attempt.catalog().types().token(change.type()));
+    }
   }
 
   @Override
@@ -201,13 +201,18 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   }
 
   @Override
+  public AccessPolicy committedPolicy() {
+    return attempt.snapshot().catalog().access();
+  }
+
+  @Override
   public void hold(List<?> call, Supplier<AccountEdit> plan) {
     edit(
         call,
         _ -> {
           AccountEdit edit = plan.get();
           return new CatalogEdit(
-              List.of(edit.change()), edit.action(), edit.precondition(), Map.of());
+              List.copyOf(edit.changes()), edit.action(), edit.precondition(), Map.of());
         });
   }
 

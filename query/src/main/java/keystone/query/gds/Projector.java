@@ -39,12 +39,14 @@ public final class Projector {
   // With the room that growing arrays and tables keep.
   private static final int VERTEX_BYTES = 48;
   private static final int CELL_BYTES = 12;
+  private static final int SCAN_BYTES = 128;
 
   private final Execution execution;
   private final Catalog catalog;
   private final Memory.Reservation memory;
   private final VertexColumn vertices = new VertexColumn(0);
   private final Long2IntOpenHashMap numberById = new Long2IntOpenHashMap();
+  private final List<ReadSpec> scans = new ArrayList<>();
 
   private record Weight(String name, int property, double ifAbsent, DoubleArrayList values) {}
 
@@ -68,7 +70,7 @@ public final class Projector {
       Settings.byName(ofEdges, "type")
           .forEach((name, own) -> types.put(name, readType(name, own, sharedProperties)));
       return new ProjectedGraph(
-          vertices, numberById, labels, types, memory.bytes(), execution.statementTime());
+          vertices, numberById, labels, types, scans, memory.bytes(), execution.statementTime());
     } catch (KeystoneException e) {
       throw e.code() != ErrorCode.LIMIT_EXCEEDED
           ? e
@@ -85,16 +87,16 @@ public final class Projector {
   private BitSet readLabel(String name, Settings settings) {
     String label = settings.text("label", name);
     settings.complete();
-    List<LabelScan> scans =
+    List<LabelScan> carriers =
         label.equals(ALL)
             ? List.of(new LabelScan(ReadSpec.ANY_LABEL, List.of()))
             : LabelScan.allOf(label, catalog);
-    if (scans.isEmpty()
+    if (carriers.isEmpty()
         || !(label.equals(ALL) || execution.graph().visibility().listsLabel(label))) {
       throw Settings.failure("Invalid node projection: there is no label `" + label + "`");
     }
     BitSet members = new BitSet();
-    for (LabelScan scan : scans) {
+    for (LabelScan scan : carriers) {
       Projection ids = new Projection(true, false, new int[0], false, false);
       forEachRow(
           new ReadSpec.Scan(scan.carrier(), scan.filters(), Limit.NONE.withStable(true), ids),
@@ -200,6 +202,8 @@ public final class Projector {
   }
 
   private void forEachRow(ReadSpec scan, ObjIntConsumer<Rows> visitor) {
+    memory.grow(SCAN_BYTES);
+    scans.add(scan);
     try (Read read = execution.open(scan, ReadInput.NONE)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int row = 0; row < rows.size(); row++) {

@@ -1,6 +1,7 @@
 package keystone.query.graph;
 
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
@@ -12,6 +13,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,14 @@ public interface Graph {
   default Read openUnfiltered(ReadSpec spec, ReadInput input, Guess guess) {
     return open(spec, input, guess);
   }
+
+  /**
+   * Comes before the use of what an earlier scan gave, which rights and the audit count as a read.
+   */
+  default void noteRecalled(ReadSpec scan) {}
+
+  /** The same for the labels that a statement matches, and the names in it that nothing has. */
+  default void noteNamed(BitSet labels, List<UnknownName> unknown) {}
 
   /** What the user may see now. {@link #open} leaves out the rest. */
   default Visibility visibility() {

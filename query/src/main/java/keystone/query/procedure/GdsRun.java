@@ -20,6 +20,7 @@ import keystone.model.value.EdgeValue;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
 import keystone.query.gds.NodeSimilarity;
+import keystone.query.gds.ProjectedGraph;
 import keystone.query.gds.Settings;
 import keystone.query.gds.Subgraph;
 import keystone.query.gds.VertexValues;
@@ -40,8 +41,9 @@ final class GdsRun {
     execution = call.execution();
     start = execution.realTime();
     settings = new Settings(call.map(1));
-    graph =
-        new Subgraph(execution, call.management().projectedGraphs().get(call.name(0)), settings);
+    ProjectedGraph projected = call.management().projectedGraphs().get(call.name(0));
+    projected.scans().forEach(execution.graph()::noteRecalled);
+    graph = new Subgraph(execution, projected, settings);
   }
 
   long idOf(int vertex) {

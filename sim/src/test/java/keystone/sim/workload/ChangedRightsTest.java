@@ -133,7 +133,7 @@ final class ChangedRightsTest {
         begin()
             .start(transaction -> {
               PreparedStatement pausing =
-                  new PausingStatement(
+                  AlteredStatement.afterEachBatch(
                       transaction.prepare(text),
                       () -> {
                         if (++batches[0] == 3) {

@@ -1,12 +1,19 @@
 package keystone.sim.workload;
 
+import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
+import keystone.node.replica.HistorySettings;
+import keystone.node.replica.NodeSettings;
+import keystone.proxy.transaction.TransactionOptions;
 
 /** A {@link CalmCluster} with the administrator root, for tests that act as several users. */
 final class SecuredCluster {
   static final String PASSWORD = "'first-password'";
 
-  final CalmCluster cluster = new CalmCluster(2);
+  final CalmCluster cluster =
+      new CalmCluster(
+          2, NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)));
 
   SecuredCluster() {
     cluster.run(0, "CALL keystone.setUser('root', {password: " + PASSWORD + ", role: 'admin'})");
@@ -33,6 +40,17 @@ final class SecuredCluster {
   /** The statement's rows, or else its failure's code and message. */
   String as(String user, String statement) {
     return cluster.outcome(0, cluster.identityOf(user), statement);
+  }
+
+  /** The rows of a read at a checkpoint. */
+  String asOf(String checkpoint, String user, String statement) {
+    return cluster.await(
+        cluster.start(
+            0,
+            cluster.identityOf(user),
+            new TransactionOptions(
+                true, TransactionOptions.DEFAULT_TIMEOUT, Map.of("asOf", checkpoint)),
+            transaction -> CalmCluster.autoCommit(transaction, statement, Map.of())));
   }
 
   OpenTransaction begin(String user) {

@@ -13,9 +13,32 @@ import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
 
-/** A statement in batches that runs a task after each of them, on its own fiber. */
-record PausingStatement(PreparedStatement statement, Runnable afterBatch)
+/** A statement that runs on a graph which a test has tampered with. */
+record AlteredStatement(PreparedStatement statement, UnaryOperator<Graph> alter)
     implements PreparedStatement {
+  /** Runs a task after each batch, on the statement's fiber. */
+  static AlteredStatement afterEachBatch(PreparedStatement statement, Runnable task) {
+    UnaryOperator<Object> pause =
+        counters -> {
+          task.run();
+          return counters;
+        };
+    return new AlteredStatement(
+        statement,
+        graph ->
+            changing(
+                Graph.class,
+                graph,
+                "batches",
+                real -> changing(Batches.class, (Batches) real, "commit", pause)));
+  }
+
+  /** Deletes every vertex in stages, however few edges it has. */
+  static AlteredStatement staged(PreparedStatement statement) {
+    return new AlteredStatement(
+        statement, graph -> changing(Graph.class, graph, "needsStages", _ -> true));
+  }
+
   @Override
   public Kind kind() {
     return statement.kind();
@@ -28,22 +51,13 @@ record PausingStatement(PreparedStatement statement, Runnable afterBatch)
 
   @Override
   public boolean writesInBatches() {
-    return true;
+    return statement.writesInBatches();
   }
 
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    Batches pausing =
-        changing(
-            Batches.class,
-            graph.batches(),
-            "commit",
-            counters -> {
-              afterBatch.run();
-              return counters;
-            });
-    return statement.run(changing(Graph.class, graph, "batches", _ -> pausing), parameters, sink);
+    return statement.run(alter.apply(graph), parameters, sink);
   }
 
   /** The same object, but for the result of one method. */

@@ -1,0 +1,54 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Ways to hidden data other than a read of the present. */
+final class HiddenDataTest {
+  private static final String READS = "GRANT MATCH {*} ON GRAPH *";
+
+  private final SecuredCluster db = new SecuredCluster();
+
+  @Test
+  void todaysLabelsHideAtACheckpoint() {
+    db.root(
+        "CREATE (h:Hub) WITH h UNWIND range(1, 4) AS i CREATE (h)-[:HAS]->(:File {n: i, note: i})",
+        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS UNIQUE",
+        "CALL keystone.checkpoint('before')",
+        "MATCH (a:File {n: 1}), (b:File {n: 2}), (c:File {n: 3}) SET a:Sealed, b:Private DETACH DELETE c");
+    db.user(
+        "ana",
+        READS,
+        "DENY TRAVERSE ON GRAPH * NODES Sealed",
+        "DENY READ {note} ON GRAPH * NODES Private");
+
+    Map.of(
+            "MATCH (f:File) RETURN f.n, properties(f).note ORDER BY f.n", "[2, null][3, 3][4, 4]",
+            "MATCH (:Hub)-->(f) RETURN count(f), sum(f.note)", "[3, 7]",
+            "MATCH ()-[e:HAS]->() RETURN count(e)", "[3]",
+            "MATCH (f:File {n: 1}) RETURN count(*)", "[0]",
+            "MATCH (f:File {note: 2}) RETURN count(*)", "[0]")
+        .forEach((read, rows) ->
+            assertThat(db.asOf("before", "ana", read)).as(read).isEqualToIgnoringWhitespace(rows));
+  }
+
+  @Test
+  void onlyAdministratorsSeeOtherTeams() {
+    db.user("ana", "GRANT SHOW USER ON DBMS");
+
+    assertThat(db.as("ana", "CALL keystone.teams() YIELD team")).isEqualTo("[ana]");
+  }
+
+  @Test
+  void aSecondLabelOfVisibleVerticesIsNotHidden() {
+    db.root("CREATE (:Account:Vip), (:Secret:Classified)");
+    db.user("ana", READS + " NODES Account");
+
+    assertThat(db.as("ana", "CALL db.labels() YIELD label RETURN collect(label)"))
+        .isEqualTo("[[Account, Vip]]");
+    assertThat(db.as("ana", "CALL gds.graph.project('g', 'Vip', '*') YIELD nodeCount"))
+        .isEqualTo("[1]");
+  }
+}
