@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.MemoryBlobStore;
@@ -247,11 +248,15 @@ public final class MemoryCluster implements ImportTarget {
         .sum();
   }
 
-  synchronized void setRetention(String type, String property, Retention retention) {
+  void setRetention(String type, String property, Retention retention) {
+    setTime(type, property, time -> time.with(retention, Cutoffs.NONE));
+  }
+
+  synchronized void setTime(String type, String property, UnaryOperator<TimeProperty> settings) {
     Catalog named = defineNames(List.of(), List.of(type), List.of(property));
     times.add(
-        new TimeProperty(named.types().token(type), named.properties().token(property))
-            .with(retention, Cutoffs.NONE));
+        settings.apply(
+            new TimeProperty(named.types().token(type), named.properties().token(property))));
     catalog = catalogOf(named.labels(), named.types(), named.properties(), named.keys());
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Retention;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,21 @@ class RetainedImportTest extends ImportFixture {
 
     assertThatThrownBy(this::load).hasMessageContaining("Run the import again");
     assertThat(cluster.graph()).isEmpty();
+  }
+
+  @Test
+  void soDoesAFirstCutoff() throws IOException {
+    cluster.beforeFence =
+        () ->
+            cluster.setTime(
+                "T",
+                "ts",
+                time ->
+                    time.with(
+                        null,
+                        Cutoffs.NONE.raisedTo(A_DAY.expiry(time.type(), time.property()), 1)));
+    addFiles("ts", "1700000000");
+    assertThatThrownBy(this::load).hasMessageContaining("Run the import again");
   }
 
   private void addFiles(String heading, String time) throws IOException {

@@ -41,19 +41,25 @@ public record ExportImporter(ExportManifest manifest, boolean withSchema) {
             : new ClusterImportTarget(session);
     SchemaImport schema =
         new SchemaImport(session, target, name -> renamed(name, request.columns().renames()));
+    boolean appliesSchema = withSchema && request.share().index() == 0;
+    List<String> notes;
+    ImportSummary loaded;
     try {
       // The other parts read nothing until the first has joined them.
-      List<String> notes = withSchema && request.share().index() == 0 ? applied(schema) : List.of();
-      ImportSummary loaded = Importer.run(request, target, blobs, progress);
-      notes.forEach(progress::note);
-      manifest.omissions().forEach(what -> progress.note("Not in the export: " + what + "."));
-      return loaded;
+      notes = appliesSchema ? List.copyOf(applied(schema)) : List.of();
+      loaded = Importer.run(request, target, blobs, progress);
     } catch (IOException | RuntimeException e) {
       if (!(e instanceof KeystoneException known && known.code() == ErrorCode.OUTCOME_UNKNOWN)) {
         undo(schema, progress);
       }
       throw e;
     }
+    if (appliesSchema) {
+      complete(schema, progress);
+    }
+    notes.forEach(progress::note);
+    manifest.omissions().forEach(what -> progress.note("Not in the export: " + what + "."));
+    return loaded;
   }
 
   /** However this fails, it is certain that no row was loaded. */
@@ -65,9 +71,25 @@ public record ExportImporter(ExportManifest manifest, boolean withSchema) {
     }
   }
 
+  /** A rival import that failed may have taken back what this one found in place. */
+  private void complete(SchemaImport schema, Progress progress) {
+    try {
+      schema.apply(manifest.schema());
+    } catch (KeystoneException | BulkException e) {
+      progress.note(
+          "The rows are loaded, but some of the export's schema may be missing: " + e.getMessage());
+    }
+  }
+
   private static void undo(SchemaImport schema, Progress progress) {
     try {
-      schema.undo();
+      schema
+          .undo()
+          .forEach(name ->
+              progress.note(
+                  "Of the export's schema, "
+                      + name
+                      + " stays, since others have used or changed it meanwhile."));
     } catch (KeystoneException e) {
       progress.note("Some of the export's schema may stay in the cluster: " + e.getMessage());
     }

@@ -1,14 +1,11 @@
 package keystone.bulk.export;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.cluster.ClusterImportTarget;
@@ -25,6 +22,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a cluster an export's constraints, indexes and time properties, before the rows. The import
@@ -35,7 +33,7 @@ final class SchemaImport {
   private final ClusterSession session;
   private final ImportTarget target;
   private final UnaryOperator<String> renaming;
-  private final Deque<SessionCommand> undoing = new ArrayDeque<>();
+  private final SchemaUndo undoing = new SchemaUndo();
   private final List<String> notes = new ArrayList<>();
   private int constraints;
   private int indexes;
@@ -53,7 +51,7 @@ final class SchemaImport {
     schema.constraints().forEach(this::create);
     schema.rules().forEach(this::create);
     schema.times().forEach(this::declare);
-    if (!undoing.isEmpty()) {
+    if (constraints + indexes + timeProperties > 0) {
       notes.addFirst(
           "Created unique constraints: %d, indexes: %d, time properties: %d."
               .formatted(constraints, indexes, timeProperties));
@@ -61,9 +59,9 @@ final class SchemaImport {
     return notes;
   }
 
-  /** Removes what {@link #apply} has made. */
-  void undo() {
-    undoing.forEach(this::change);
+  /** Removes what {@link #apply} has made, and returns the names of what must stay. */
+  List<String> undo() {
+    return session.call(undoing::run);
   }
 
   private void create(ExportedSchema.Constraint exported) {
@@ -77,7 +75,13 @@ final class SchemaImport {
             .findAny();
     String name = nameFor(exported.name(), equal, own.catalog);
     if (equal.isEmpty()) {
-      createUnique(new SessionCommand.DeclareUnique(name, type, subject, own.properties, false));
+      SchemaUndo.Subjects subjects = new SchemaUndo.Subjects(type.onEdges(), own.subjects);
+      long rows = session.call(subjects::count);
+      int id =
+          createUnique(
+              new SessionCommand.DeclareUnique(name, type, subject, own.properties, false));
+      undoing.noteRule(name, subjects, rows, _ -> List.of(new SessionCommand.DropUnique(id, true)));
+      constraints++;
     }
   }
 
@@ -94,10 +98,21 @@ final class SchemaImport {
             .findAny();
     String name = nameFor(exported.name(), equal, own.catalog);
     if (equal.isEmpty()) {
-      change(
-          new SessionCommand.CreateIndex(
-              name, exported.type(), onEdges, own.subjects, own.properties));
-      undoing.push(new SessionCommand.DropIndex(name));
+      SchemaUndo.Subjects subjects = new SchemaUndo.Subjects(onEdges, own.subjects);
+      long rows = session.call(subjects::count);
+      int id =
+          Math.toIntExact(
+              change(
+                  new SessionCommand.CreateIndex(
+                      name, exported.type(), onEdges, own.subjects, own.properties)));
+      undoing.noteRule(
+          name,
+          subjects,
+          rows,
+          now ->
+              now.index(id) == null
+                  ? List.of()
+                  : SessionCommand.DropIndex.only(id, name, session.level()));
       indexes++;
     }
   }
@@ -124,9 +139,9 @@ final class SchemaImport {
     return name;
   }
 
-  private void createUnique(SessionCommand.DeclareUnique unique) {
+  private int createUnique(SessionCommand.DeclareUnique unique) {
     try {
-      session.run(cluster -> UniqueBuilds.create(cluster, unique));
+      return session.call(cluster -> UniqueBuilds.create(cluster, unique));
     } catch (KeystoneException e) {
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED) {
         throw e;
@@ -137,9 +152,6 @@ final class SchemaImport {
                   unique.type().onEdges() ? "edges" : "vertices", unique.name(), e.getMessage()),
           e);
     }
-    Stream.ofNullable(target.catalog().unique(unique.name()))
-        .forEach(made -> undoing.push(new SessionCommand.DropUnique(made.id(), true)));
-    constraints++;
   }
 
   private void declare(Time exported) {
@@ -147,25 +159,22 @@ final class SchemaImport {
     Catalog catalog = target.defineNames(List.of(), List.of(exported.type()), List.of(name));
     int type = catalog.types().token(exported.type());
     int property = catalog.properties().token(name);
-    TimeProperty own = catalog.time(type);
-    if (own == null) {
-      change(new SessionCommand.SetTimeProperty(type, property, exported.recentWindow()));
-      undoing.push(new SessionCommand.SetTimeProperty(type, Catalog.UNKNOWN));
-      timeProperties++;
-    } else if (own.property() != property) {
+    SchemaUndo.Seen seen = session.call(SchemaUndo.Seen::now);
+    TimeProperty own = seen.catalog().time(type);
+    if (own != null && own.property() != property) {
       notes.add(
           "%s keeps its time property %s. The export's is %s, and that is not applied, nor any retention."
-              .formatted(exported.type(), catalog.properties().name(own.property()), name));
+              .formatted(exported.type(), seen.catalog().properties().name(own.property()), name));
       return;
     }
     Retention retention = exported.retention();
+    Retention kept = own == null ? null : own.retention();
+    add(
+        Objects.requireNonNullElse(own, new TimeProperty(type, property, exported.recentWindow())),
+        kept == null ? retention : null,
+        seen);
     if (retention == null) {
       return;
-    }
-    Retention kept = own == null ? null : own.retention();
-    if (kept == null) {
-      change(new SessionCommand.SetRetention(type, property, retention));
-      undoing.push(new SessionCommand.SetRetention(type, property, null));
     }
     notes.add(
         Objects.requireNonNullElse(kept, retention).equals(retention)
@@ -173,6 +182,29 @@ final class SchemaImport {
                 .formatted(exported.type(), callFor(exported.type(), name, retention))
             : "%s keeps the retention that it has. For the export's: %s"
                 .formatted(exported.type(), callFor(exported.type(), name, retention)));
+  }
+
+  /** Declares the time property unless the type has it, and sets the retention if there is one. */
+  private void add(TimeProperty time, @Nullable Retention retention, SchemaUndo.Seen seen) {
+    int type = time.type();
+    List<SessionCommand> settings = new ArrayList<>();
+    List<SessionCommand> removal = new ArrayList<>();
+    if (seen.catalog().time(type) == null) {
+      settings.add(new SessionCommand.SetTimeProperty(type, time.property(), time.recentWindow()));
+      removal.add(new SessionCommand.SetTimeProperty(type, Catalog.UNKNOWN));
+      timeProperties++;
+    }
+    if (retention != null) {
+      settings.add(new SessionCommand.SetRetention(type, time.property(), retention));
+      removal.addFirst(new SessionCommand.SetRetention(type, time.property(), null));
+    }
+    if (!settings.isEmpty()) {
+      change(new SessionCommand.ChangeCatalog(seen.guard(settings)));
+      undoing.noteSetting(
+          "the time property of " + seen.catalog().types().name(type),
+          time.with(retention, time.cutoffs()),
+          removal);
+    }
   }
 
   private static String callFor(String type, String property, Retention retention) {
@@ -190,7 +222,7 @@ final class SchemaImport {
     return "'" + NameEscapes.unescape(spelling).replace("\\", "\\\\").replace("'", "\\'") + "'";
   }
 
-  private void change(SessionCommand command) {
-    session.run(cluster -> cluster.change(command));
+  private long change(SessionCommand command) {
+    return session.call(cluster -> cluster.change(command).value());
   }
 }

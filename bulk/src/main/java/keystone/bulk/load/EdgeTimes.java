@@ -42,9 +42,10 @@ final class EdgeTimes {
   void requireCurrent(int[] types, Catalog fenced) {
     for (int type : types) {
       TimeProperty now = fenced.time(type);
-      if (now != null && now.isStricterThan(catalog.time(type))) {
+      if (now != null
+          && (now.isStricterThan(catalog.time(type)) || now.hasLeaptFrom(catalog.time(type)))) {
         throw new BulkException(
-            "the retention of '%s' was set during the import. Run the import again."
+            "the retention or cutoff of '%s' was set during the import. Run the import again."
                 .formatted(fenced.types().name(type)));
       }
     }

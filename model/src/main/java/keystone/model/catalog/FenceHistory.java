@@ -2,6 +2,7 @@ package keystone.model.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
@@ -17,7 +18,9 @@ public record FenceHistory(List<Rise> rises) {
   public static final FenceHistory NONE = new FenceHistory(List.of());
 
   private static final int MOST_RISES = 128;
-  private static final int MOST_NAMES = 64;
+
+  /** A rise about more labels and types ends the history, and so concerns every write. */
+  public static final int MOST_NAMES = 64;
 
   /** What a process keeps for its own commits: a hundred a second, for a writer's minute, twice. */
   private static final int MOST_FOLLOWED = 12_000;
@@ -64,6 +67,18 @@ public record FenceHistory(List<Rise> rises) {
             .toList();
     return new FenceHistory(
         List.copyOf(all.subList(Math.max(0, all.size() - MOST_FOLLOWED), all.size())));
+  }
+
+  /** This one as if the latest rise about just that scope had concerned nothing. */
+  public FenceHistory excusing(WriteScope scope) {
+    List<Rise> others = new ArrayList<>(rises);
+    int own = rises.stream().map(Rise::scope).toList().lastIndexOf(scope);
+    if (own >= 0) {
+      Rise rise = rises.get(own);
+      others.set(
+          own, new Rise(rise.fromVersion, new WriteScope(Set.of(), Set.of(), false), rise.digests));
+    }
+    return new FenceHistory(others);
   }
 
   /** The rises that may concern what was planned under this fence version. */

@@ -37,6 +37,9 @@ public record Retention(long seconds, Unit unit, long clockSeconds, Rules rules)
     MICROSECONDS(1_000_000),
     NANOSECONDS(1_000_000_000);
 
+    /** Halfway, on a scale of powers, from the last time in one unit to the first in the next. */
+    public static final int TOWARDS_NEXT = 16;
+
     private final long perSecond;
 
     Unit(long perSecond) {

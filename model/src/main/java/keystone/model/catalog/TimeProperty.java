@@ -2,6 +2,7 @@ package keystone.model.catalog;
 
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,33 @@ public record TimeProperty(
     return !retention.rules().dropsLateEdges()
         && current != null
         && !byTheClock.raisedTo(current, 0).equals(byTheClock);
+  }
+
+  /** The cutoff on the scale of a kind of time. */
+  public TimePoint cutoff(TimeKind kind) {
+    Expiry current = cutoffs.current();
+    return current == null
+        ? TimePoint.NEVER
+        : current.cutoff(kind.isNumber() ? TimeKind.INTEGER : TimeKind.DATETIME);
+  }
+
+  /** Whether a cutoff is the first on its scale, or so far on that it may be in another unit. */
+  public boolean isLeapTo(TimeKind kind, TimePoint next) {
+    TimePoint last = cutoff(kind);
+    return last.equals(TimePoint.NEVER)
+        ? !next.equals(TimePoint.NEVER)
+        : kind.isNumber()
+            && next.whole() >= Retention.Unit.SECONDS.firstApparent()
+            && next.whole() / Retention.Unit.TOWARDS_NEXT > last.whole();
+  }
+
+  /**
+   * Whether a cutoff has leapt since an earlier state, so that times in its unit may have expired.
+   */
+  public boolean hasLeaptFrom(@Nullable TimeProperty earlier) {
+    TimeProperty before = earlier != null ? earlier : new TimeProperty(type, property);
+    return Stream.of(TimeKind.INTEGER, TimeKind.DATETIME)
+        .anyMatch(kind -> before.isLeapTo(kind, cutoff(kind)));
   }
 
   /** Whether it has a retention, or anything has expired. */

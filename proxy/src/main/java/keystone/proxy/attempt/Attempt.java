@@ -14,6 +14,7 @@ import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
@@ -409,9 +410,19 @@ public final class Attempt implements Graph {
     if (draft != null) {
       draft.learnNames(catalog);
     }
-    if (catalog.fenceVersion() != snapshot().catalog().fenceVersion()) {
+    if (!isStillAsSeen(snapshot().catalog())) {
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
     }
+  }
+
+  /** A change of an index raises no fence, but a statement may name the index. */
+  private boolean isStillAsSeen(Catalog seen) {
+    return catalog.fenceVersion() == seen.fenceVersion()
+        && indexIds(catalog).equals(indexIds(seen));
+  }
+
+  private static List<Integer> indexIds(Catalog catalog) {
+    return catalog.declaredIndexes().stream().map(Index::id).toList();
   }
 
   @Override

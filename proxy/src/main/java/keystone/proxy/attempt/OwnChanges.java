@@ -14,11 +14,11 @@ import keystone.model.read.ReadSpec;
  * A transaction's changes as they go to storage nodes, over connections that all transactions
  * share.
  */
-final class OwnChanges {
+public final class OwnChanges {
   private OwnChanges() {}
 
   /** The changes without the properties that the read neither returns, tests nor orders by. */
-  static List<Change> narrowedTo(ReadSpec spec, List<Change> changes) {
+  public static List<Change> narrowedTo(ReadSpec spec, List<Change> changes) {
     if (changes.isEmpty() || spec.projection().wholeRows()) {
       return changes;
     }

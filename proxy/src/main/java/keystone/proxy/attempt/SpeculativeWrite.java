@@ -2,6 +2,9 @@ package keystone.proxy.attempt;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
+import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Projection;
@@ -14,6 +17,7 @@ import keystone.proxy.read.Speculation;
 import keystone.proxy.retry.Unconfirmed;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.query.graph.WriteSet;
 import keystone.wire.storage.Prepare;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SpeculativeWrite extends Speculation {
   private final DirectoryAccess.Request request;
   private final List<ReadSetEntry> readSet = new ArrayList<>(4);
-  private boolean prepared;
+  private @Nullable WriteSet prepared;
 
   /** The caller keeps the request for R, which is the version of any later attempt. */
   public SpeculativeWrite(Snapshot known, DirectoryAccess.Request request) {
@@ -33,13 +37,13 @@ public final class SpeculativeWrite extends Speculation {
   }
 
   /** Its primaries have taken its writes, and so found its read set unchanged. */
-  public void notePrepared() {
-    prepared = true;
+  public void notePrepared(WriteSet writes) {
+    prepared = writes;
   }
 
   @Override
   public long validateAlone() {
-    if (!prepared || !suitsCatalogOf(request.await())) {
+    if (prepared == null || !suitsCatalogOf(request.await(), prepared)) {
       throw new Unconfirmed();
     }
     enter(State.VALID_ALONE);
@@ -90,8 +94,20 @@ public final class SpeculativeWrite extends Speculation {
   }
 
   /** Whether it would have run in the same way under a later snapshot's catalog. */
-  private boolean suitsCatalogOf(Snapshot later) {
-    return later.hasCatalogOf(known()) || (later.hasSchemaOf(known()) && !readsEdges());
+  private boolean suitsCatalogOf(Snapshot later, WriteSet writes) {
+    return later.hasCatalogOf(known())
+        || (later.hasSchemaOf(known())
+            && !readsEdges()
+            && writes.changes().stream().noneMatch(change -> isLate(change, later.catalog())));
+  }
+
+  /** Any other write of an edge has read it. */
+  private static boolean isLate(Change change, Catalog catalog) {
+    if (!(change instanceof Change.AddEdge edge)) {
+      return false;
+    }
+    TimeProperty time = catalog.time(edge.type());
+    return time != null && time.hasExpired(edge.properties().get(time.property()));
   }
 
   private boolean readsEdges() {

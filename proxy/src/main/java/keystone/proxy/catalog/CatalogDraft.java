@@ -3,12 +3,11 @@ package keystone.proxy.catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import keystone.directory.state.CatalogPreview;
 import keystone.model.ErrorCode;
@@ -16,6 +15,10 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.proxy.retry.StaleSnapshot;
+import keystone.query.graph.Read;
 import keystone.wire.directory.Accounts;
 import keystone.wire.directory.SessionCommand;
 
@@ -32,9 +35,12 @@ public final class CatalogDraft {
   private final List<CatalogEdit> edits = new ArrayList<>();
   private final List<SessionCommand> changes = new ArrayList<>();
   private final Set<Integer> awaitedBuilds = new TreeSet<>();
-  private final Map<SessionCommand, Supplier<SessionCommand>> revisions = new HashMap<>();
+  private final List<Judged> judged = new ArrayList<>();
   private Catalog catalog;
   private int lastId;
+
+  /** An edit whose judgement must not see what the draft had expired before it. */
+  private record Judged(int type, CatalogEdit.Verdict verdict, Catalog before, int firstChange) {}
 
   /** Starts from the catalog of a version, with the names, users and teams of one no older. */
   public CatalogDraft(Catalog base, long version, Catalog named) {
@@ -87,9 +93,10 @@ public final class CatalogDraft {
           ErrorCode.CONFLICT,
           "Someone else has just changed that setting. Nothing was applied; retry");
     }
+    edit.verdicts()
+        .forEach((type, verdict) -> judged.add(new Judged(type, verdict, catalog, changes.size())));
     edit.changes().forEach(this::apply);
     edits.add(edit);
-    revisions.putAll(edit.revisions());
   }
 
   /** Has the commit wait for a constraint that another transaction has declared. */
@@ -119,9 +126,25 @@ public final class CatalogDraft {
     return edits.stream().allMatch(edit -> edit.precondition().test(committed));
   }
 
-  /** What to commit for a change. Throws if what others have written since rules it out. */
-  public SessionCommand revised(SessionCommand change) {
-    return revisions.getOrDefault(change, () -> change).get();
+  /** Of each edit after the first so many, what a replay must find the same. */
+  public List<?> targetsAfter(int count) {
+    return edits.subList(count, edits.size()).stream().map(CatalogEdit::target).toList();
+  }
+
+  /** The types whose stored times can rule it out. */
+  public List<Integer> judgedTypes() {
+    return judged.stream().map(Judged::type).distinct().sorted().toList();
+  }
+
+  /** What to commit. Throws if what has been written since the calls rules it out. */
+  public List<SessionCommand> judgedBy(BiFunction<ReadSpec, ReadInput, Read> latest) {
+    List<SessionCommand> revised = new ArrayList<>(changes);
+    for (Judged each : judged) {
+      Collections.copy(
+          revised.subList(each.firstChange, revised.size()),
+          each.verdict.on((spec, input) -> latest.apply(spec.withoutExpired(each.before), input)));
+    }
+    return revised;
   }
 
   private void apply(SessionCommand change) {
@@ -131,7 +154,14 @@ public final class CatalogDraft {
       return;
     }
     CatalogLimits.check(change, catalog);
-    catalog = CatalogPreview.after(catalog, change, lastId + 1, version);
+    try {
+      catalog = CatalogPreview.after(catalog, change, lastId + 1, version);
+    } catch (KeystoneException e) {
+      // A closed type is waited for, as by a write.
+      throw e.code() == ErrorCode.CONFLICT
+          ? new StaleSnapshot(e.code(), String.valueOf(e.getMessage()))
+          : e;
+    }
     lastId += change instanceof SessionCommand.CreateIndex index ? index.labelsOrTypes().size() : 1;
     if (change instanceof SessionCommand.DropUnique drop) {
       awaitedBuilds.remove(drop.id());

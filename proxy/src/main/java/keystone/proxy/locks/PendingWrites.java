@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.cluster.DirectoryAccess;
@@ -112,6 +113,11 @@ public final class PendingWrites {
     public Commit prepared() {
       lifeline.check();
       return prepared;
+    }
+
+    /** As {@link Committer#passOwnFences}. */
+    public void pass(List<Catalog.Fence> own) {
+      committer.passOwnFences(prepared(), own);
     }
 
     /** Returns the commit's version. */

@@ -223,13 +223,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         draft -> {
           try (Administration administration = services.administer()) {
             return plan.apply(
-                new ExpiryChanges(
-                    administration,
-                    services::administer,
-                    caller.lifeline(),
-                    draft,
-                    attempt::open,
-                    draft.isEmpty() && attempt.writes().isEmpty()));
+                new ExpiryChanges(administration, caller.lifeline(), draft, attempt::open));
           }
         });
   }

@@ -92,7 +92,10 @@ final class Locators {
     private final LongSupplier version;
     private int requests;
 
-    /** The reader's version may have to be waited for, and locators are asked meanwhile. */
+    /**
+     * Takes the wait for the oldest version that the result may be of. Locators are asked
+     * meanwhile.
+     */
     Search(Hop scan, Lifeline lifeline, LongSupplier version) {
       this.scan = scan;
       this.lifeline = lifeline;

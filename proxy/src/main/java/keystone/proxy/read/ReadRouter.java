@@ -12,6 +12,7 @@ import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.search.Search;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.locate.RecentValues;
 import keystone.proxy.waiting.Sweeper;
@@ -126,7 +127,8 @@ public final class ReadRouter {
             view.lifeline,
             () -> {
               view.awaitVersion();
-              return view.snapshot().version();
+              // If no partition is asked, no answer makes a speculation check its early reads.
+              return view.oldestVersion();
             });
     int[] partitions = search.partitions(view.snapshot().catalog());
     counts.requests += search.requests();

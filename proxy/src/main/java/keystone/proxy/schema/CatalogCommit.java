@@ -14,6 +14,7 @@ import keystone.proxy.retry.RetryReason;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.WriteSet;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 
@@ -48,8 +49,17 @@ public final class CatalogCommit {
   }
 
   /** For a transaction whose writes are prepared. It has no schema commands. */
-  public long publishWith(PendingWrites.Claim writes) {
-    List<SessionCommand> changes = guarded(draft.changes());
+  public long publishWith(PendingWrites.Claim prepared, WriteSet writes) {
+    try (ClosedTypes closed = new ClosedTypes(administration)) {
+      List<SessionCommand> changes = guarded(closed.judge(draft, writes));
+      prepared.pass(closed.fences());
+      long version = publishTogether(changes, prepared);
+      closed.noteOpened();
+      return version;
+    }
+  }
+
+  private long publishTogether(List<SessionCommand> changes, PendingWrites.Claim writes) {
 
     Commit prepared = writes.prepared();
     SessionCommand command =
@@ -70,6 +80,14 @@ public final class CatalogCommit {
     draft.awaitedBuilds().forEach(uniques::join);
     if (draft.changes().isEmpty()) {
       return administration.knownVersion();
+    }
+    if (!draft.judgedTypes().isEmpty()) {
+      // Such a call counts as a write, so there are no schema commands.
+      try (ClosedTypes closed = new ClosedTypes(administration)) {
+        long version = publish(closed.judge(draft, new WriteSet()));
+        closed.noteOpened();
+        return version;
+      }
     }
     if (draft.changes().size() == 1
         && draft.changes().getFirst() instanceof SessionCommand.DeclareUnique only) {
@@ -138,14 +156,13 @@ public final class CatalogCommit {
   }
 
   private List<SessionCommand> guarded(List<SessionCommand> changes) {
-    List<SessionCommand> revised = changes.stream().map(draft::revised).toList();
-    // Revising may have taken long.
+    // Building and judging may have taken long.
     reviewRights.run();
     if (!draft.suits(administration.latestCatalog())) {
       throw new StaleSnapshot(
           ErrorCode.CONFLICT, "Someone else has just changed the same part of the schema");
     }
-    return revised.stream().map(guard::around).toList();
+    return changes.stream().map(guard::around).toList();
   }
 
   /** The draft took these changes, so the catalog has changed since its snapshot. */

@@ -8,9 +8,9 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -25,6 +25,7 @@ import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.ExpiryChange;
+import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
@@ -33,17 +34,13 @@ import org.jspecify.annotations.Nullable;
  * Plans changes of time properties, retentions and cutoffs. Expiry cannot be undone once it has
  * been committed, so it refuses what looks like a mistake.
  *
- * @param atCommit opens another administration, once this one has been closed
  * @param reader reads the graph as the transaction sees it
- * @param readsAsCommitted the transaction has changed nothing so far
  */
 public record ExpiryChanges(
     Administration administration,
-    Supplier<Administration> atCommit,
     Lifeline lifeline,
     CatalogDraft draft,
-    Administration.Reader reader,
-    boolean readsAsCommitted) {
+    Administration.Reader reader) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final int POLLS = 80;
   private static final int MAX_LAG_SECONDS = 3;
@@ -51,12 +48,11 @@ public record ExpiryChanges(
 
   public CatalogEdit setTimeProperty(String type, String property, long recentWindow) {
     Catalog catalog = catalogNaming(type, property);
-    int token = catalog.types().token(type);
+    TimeProperty time =
+        new TimeProperty(catalog.types().token(type), catalog.properties().token(property));
     return edit(
-        token,
-        List.of(
-            new SessionCommand.SetTimeProperty(
-                token, catalog.properties().token(property), recentWindow)),
+        time,
+        List.of(new SessionCommand.SetTimeProperty(time.type(), time.property(), recentWindow)),
         "set the time property of " + type + " to " + property);
   }
 
@@ -70,8 +66,8 @@ public record ExpiryChanges(
     return switch (change) {
       case ExpiryChange.Retain retain -> retain(retain, stored, time, action);
       case ExpiryChange.Stop _ ->
-          edit(type, List.of(new SessionCommand.SetRetention(type, property, null)), action);
-      case ExpiryChange.Before before -> edit(type, List.of(expire(before, stored, time)), action);
+          edit(time, List.of(new SessionCommand.SetRetention(type, property, null)), action);
+      case ExpiryChange.Before before -> expire(before, stored, time, action);
     };
   }
 
@@ -80,21 +76,25 @@ public record ExpiryChanges(
         administration.createTokens(List.of(), List.of(type), List.of(property)));
   }
 
-  private CatalogEdit edit(int type, List<SessionCommand> changes, String action) {
+  private CatalogEdit edit(TimeProperty own, List<SessionCommand> changes, String action) {
+    TimeProperty unset = new TimeProperty(own.type(), own.property());
     return CatalogEdit.replacing(
-        catalog -> settingsOf(catalog.time(type)), draft.base(), changes, action);
+        catalog -> settingsOf(Objects.requireNonNullElse(catalog.time(own.type()), unset)),
+        draft.base(),
+        changes,
+        action);
   }
 
   /** What a change may overwrite. Cutoffs only rise, so their order does not matter. */
-  private static List<?> settingsOf(@Nullable TimeProperty time) {
+  private static List<?> settingsOf(TimeProperty time) {
     return List.of(
-        time == null ? 0 : time.recentWindow(),
-        Optional.ofNullable(time)
-            .map(TimeProperty::retention)
-            .map(retention -> retention.movedAt(0)));
+        time.property(),
+        time.recentWindow(),
+        Optional.ofNullable(time.retention()).map(retention -> retention.movedAt(0)));
   }
 
-  private SessionCommand expire(ExpiryChange.Before before, StoredTimes stored, TimeProperty time) {
+  private CatalogEdit expire(
+      ExpiryChange.Before before, StoredTimes stored, TimeProperty time, String action) {
     TimePoint cutoff = before.time();
     boolean numbers = before.kind().isNumber();
     if (!numbers) {
@@ -102,17 +102,30 @@ public record ExpiryChanges(
     } else if (time.retention() != null) {
       awaitPast(Math.ceilDiv(cutoff.ceiling(), time.retention().unit().of(1)));
     }
-    new ExpiryFit(stored, before, time).requireFit(before.kind(), cutoff);
+
     // A kind that an earlier release kept stays so, until a cutoff of that very kind is given.
     Set<TimeKind> kinds = EnumSet.of(before.kind());
     kinds.addAll(time.kinds());
-    return new SessionCommand.Expire(
-        Expiry.of(
-            time.type(),
-            time.property(),
-            kinds,
-            numbers ? cutoff : TimePoint.NEVER,
-            numbers ? TimePoint.NEVER : cutoff));
+    SessionCommand expire =
+        new SessionCommand.Expire(
+            Expiry.of(
+                time.type(),
+                time.property(),
+                kinds,
+                numbers ? cutoff : TimePoint.NEVER,
+                numbers ? TimePoint.NEVER : cutoff));
+    CatalogEdit edit = edit(time, List.of(expire), action);
+    if (!time.isLeapTo(before.kind(), cutoff)) {
+      return edit;
+    }
+    ExpiryFit fit = new ExpiryFit(stored, before, time);
+    fit.requireFit(before.kind(), cutoff);
+    return edit.judgedAgain(
+        time.type(),
+        latest -> {
+          fit.readBy(latest::apply).requireStillFit(before.kind(), cutoff);
+          return edit.changes();
+        });
   }
 
   /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
@@ -135,7 +148,8 @@ public record ExpiryChanges(
   private CatalogEdit retain(
       ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time, String action) {
     ClusterTime now = administration.time();
-    long startNanos = administration.loop().nowNanos();
+    Loop loop = administration.loop();
+    long startNanos = loop.nowNanos();
     if (now.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
       // Putting them right would be a leap that the retention never makes up for.
       throw new KeystoneException(
@@ -155,26 +169,29 @@ public record ExpiryChanges(
     SessionCommand firstCutoff =
         new SessionCommand.Expire(
             retention.movedAt(now.certainSeconds()).expiry(type, stored.property()));
-    // The commit cannot see the transaction's own changes, which may be what makes the times fit.
-    boolean judgedAgain =
-        !retain.allowsOtherTimes()
-            && (readsAsCommitted || fit.committedMisfit(administration, retention).isEmpty());
-    return edit(type, List.of(set, firstCutoff), action)
-        .revising(
-            set,
-            () -> {
-              try (Administration later = atCommit.get()) {
-                if (judgedAgain) {
-                  fit.requireStillFit(later, retention);
-                }
-                // The directory would take the time that has passed for a leap of the clocks.
-                long passedSeconds = NANOSECONDS.toSeconds(later.loop().nowNanos() - startNanos);
-                return new SessionCommand.SetRetention(
-                    type,
-                    stored.property(),
-                    retention.movedAt(retention.clockSeconds() + passedSeconds));
+    boolean mayMeetMisfits =
+        !retain.allowsOtherTimes() && !refusesOtherTimes(draft.base().time(type), retain.unit());
+    return edit(time, List.of(set, firstCutoff), action)
+        .judgedAgain(
+            type,
+            latest -> {
+              if (mayMeetMisfits) {
+                fit.readBy(latest::apply).requireStillFit(retention);
               }
+              // The directory would take the time that has passed for a leap of the clocks.
+              long passedSeconds = NANOSECONDS.toSeconds(loop.nowNanos() - startNanos);
+              Retention due = retention.movedAt(retention.clockSeconds() + passedSeconds);
+              return List.of(
+                  new SessionCommand.SetRetention(type, stored.property(), due), firstCutoff);
             });
+  }
+
+  private static boolean refusesOtherTimes(@Nullable TimeProperty committed, Retention.Unit unit) {
+    Retention retention = committed == null ? null : committed.retention();
+    return retention != null
+        && !retention.isStopped()
+        && !retention.rules().allowsOtherTimes()
+        && retention.unit() == unit;
   }
 
   /**

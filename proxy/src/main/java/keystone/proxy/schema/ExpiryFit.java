@@ -20,8 +20,6 @@ import keystone.query.graph.ExpiryChange;
  * nothing, or far too much.
  */
 record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared) {
-  /** Halfway, on a scale of powers, from the last time in one unit to the first in the next. */
-  private static final int TOWARDS_NEXT_UNIT = 16;
 
   /** Takes the retention, and the most that its first move may expire. */
   void requireFit(Retention retention, Expiry atMost) {
@@ -37,44 +35,37 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     }
   }
 
-  /** Nothing refuses other transactions' times until the retention has been committed. */
-  void requireStillFit(Administration administration, Retention retention) {
-    refuse(committedMisfit(administration, retention));
+  /** The same judge, of the times that another reader finds. */
+  ExpiryFit readBy(Administration.Reader reader) {
+    return new ExpiryFit(
+        new StoredTimes(reader, stored.type(), stored.property()), change, declared);
   }
 
-  /** Why the latest committed times do not fit. */
-  Optional<String> committedMisfit(Administration administration, Retention retention) {
-    return administration.read(reader -> {
-      StoredTimes latest = new StoredTimes(reader, stored.type(), stored.property());
-      return new ExpiryFit(latest, change, declared).misfit(retention, latest.sample());
-    });
+  /** Nothing refuses other transactions' times until a retention has been committed. */
+  void requireStillFit(Retention retention) {
+    refuse(misfitAmong(stored.sample(), retention));
   }
 
-  /** A cutoff is raised every few seconds, so only the first and a leap read any edges. */
+  /** For a cutoff that leaps. Others are raised every few seconds, and read no edges. */
   void requireFit(TimeKind kind, TimePoint cutoff) {
-    TimePoint last = lastCutoff(kind.isNumber() ? TimeKind.INTEGER : TimeKind.DATETIME);
-    boolean first = last.equals(TimePoint.NEVER);
-    boolean leaps =
-        kind.isNumber()
-            && cutoff.whole() >= Unit.SECONDS.firstApparent()
-            && cutoff.whole() / TOWARDS_NEXT_UNIT > last.whole();
-    List<Object> sample = first || leaps ? stored.sample() : List.of();
-    if (first) {
+    List<Object> sample = stored.sample();
+    if (declared.cutoff(kind).equals(TimePoint.NEVER)) {
       requireTimeLike(kind, sample);
     }
     if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), numbersIn(sample));
+      requireSameUnit(cutoff.whole(), sample);
     }
   }
 
-  private TimePoint lastCutoff(TimeKind kind) {
-    Expiry current = declared.cutoffs().current();
-    return current == null ? TimePoint.NEVER : current.cutoff(kind);
+  void requireStillFit(TimeKind kind, TimePoint cutoff) {
+    if (kind.isNumber()) {
+      requireSameUnit(cutoff.whole(), stored.sample());
+    }
   }
 
   /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
   private void requirePastCutoff(Unit unit) {
-    long cutoff = lastCutoff(TimeKind.INTEGER).whole();
+    long cutoff = declared.cutoff(TimeKind.INTEGER).whole();
     if (cutoff > unit.lastApparent()) {
       throw refusal(
           "The cutoff of '%s' for numbers is %d and cannot fall, so every new time in %s would expire at once. Keep the finer unit, or use another type"
@@ -89,9 +80,12 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   private Optional<String> misfit(Retention retention, List<Object> sample) {
-    if (sample.isEmpty() && seemsMisspelt()) {
-      return Optional.of(noEdgeHas("the property"));
-    }
+    return sample.isEmpty() && seemsMisspelt()
+        ? Optional.of(noEdgeHas("the property"))
+        : misfitAmong(sample, retention);
+  }
+
+  private Optional<String> misfitAmong(List<Object> sample, Retention retention) {
     Stream<Object> times = sample.stream();
     if (sample.size() >= StoredTimes.SAMPLE_SIZE && !numbersIn(sample).isEmpty()) {
       times = Stream.concat(times, numbersInOtherUnits(retention.unit()));
@@ -130,15 +124,16 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
    * Numbers need not count from 1970, so only those that look as if they did are judged. A cutoff
    * past every unit's times is no mistake of the unit.
    */
-  private void requireSameUnit(long cutoff, List<Long> numbers) {
+  private void requireSameUnit(long cutoff, List<Object> sample) {
+    List<Long> numbers = numbersIn(sample);
     Unit own = Unit.apparentIn(cutoff);
     boolean expiresNone =
-        own != null && numbers.stream().allMatch(n -> n / TOWARDS_NEXT_UNIT > own.lastApparent());
+        own != null && numbers.stream().allMatch(n -> n / Unit.TOWARDS_NEXT > own.lastApparent());
     for (long number : numbers) {
       Unit unit = Unit.apparentIn(number);
       if (unit != null
           && cutoff <= Unit.NANOSECONDS.lastApparent()
-          && (expiresNone || cutoff / TOWARDS_NEXT_UNIT > unit.lastApparent())) {
+          && (expiresNone || cutoff / Unit.TOWARDS_NEXT > unit.lastApparent())) {
         throw refusal(
             "The cutoff %d is in another unit than times of '%s' such as %d, which looks like %s"
                 .formatted(cutoff, change.type(), number, unit.label()));

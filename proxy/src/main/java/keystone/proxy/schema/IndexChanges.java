@@ -5,11 +5,13 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.IndexKind;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * CREATE INDEX and DROP INDEX. Each only changes the catalog, and needs no fence: storage nodes
@@ -57,15 +59,31 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
           ErrorCode.INDEX_DROP_FAILED,
           "The index " + drop.name() + " belongs to a constraint. Use DROP CONSTRAINT");
     }
-    boolean dropped =
-        catalog.indexes().stream().anyMatch(index -> index.name().equals(drop.name()));
-    if (dropped) {
-      draft.add(new CatalogEdit(new SessionCommand.DropIndex(drop.name()), "ran " + drop));
+    Integer id = idOf(drop.name(), catalog);
+    if (id != null) {
+
+      draft.add(
+          CatalogEdit.replacing(
+              committed -> idOf(drop.name(), committed),
+              draft.base(),
+              draft.base().index(id) == null
+                  ? List.of(new SessionCommand.DropIndex(drop.name()))
+                  : SessionCommand.DropIndex.only(
+                      id, drop.name(), administration.loop().level().number()),
+              "ran " + drop));
     } else if (!drop.ifExists()) {
       throw new KeystoneException(
           ErrorCode.INDEX_DROP_FAILED, "There is no index named " + drop.name());
     }
-    return dropped;
+    return id != null;
+  }
+
+  private static @Nullable Integer idOf(String name, Catalog catalog) {
+    return catalog.indexes().stream()
+        .filter(index -> index.name().equals(name))
+        .map(Index::id)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Different for each definition, so that IF NOT EXISTS never mistakes one for another. */

@@ -3,6 +3,7 @@ package keystone.proxy.schema;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
@@ -78,7 +79,12 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
       }
       changeKey(key.label(), new SessionCommand.DropKey(NO_FENCE_YET, key.label()), drop);
     } else if (unique != null) {
-      draft.add(new CatalogEdit(new SessionCommand.DropUnique(unique.id(), true), "ran " + drop));
+      draft.add(
+          CatalogEdit.replacing(
+              committed -> Optional.ofNullable(committed.unique(drop.name())).map(Unique::id),
+              draft.base(),
+              List.of(new SessionCommand.DropUnique(unique.id(), true)),
+              "ran " + drop));
     } else if (!drop.ifExists()) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_DROP_FAILED, "There is no constraint named " + drop.name());

@@ -38,19 +38,20 @@ public final class UniqueBuilds {
     this.statement = statement;
   }
 
-  /** For a command. It returns once the constraint is ready, which is never a key. */
-  public static void create(
+  /** For a command. It returns the id once the constraint is ready, which is never a key. */
+  public static int create(
       Administration administration, SessionCommand.DeclareUnique declaration) {
-    new UniqueBuilds(administration, administration.lifeline())
+    return new UniqueBuilds(administration, administration.lifeline())
         .create(declaration, administration::change);
   }
 
-  /** Returns once the constraint is ready. The sender throws unless it has been declared. */
-  void create(
+  /** Returns its id once the constraint is ready. The sender throws unless it has been declared. */
+  int create(
       SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
     int id = declare(declaration, sender);
     try {
       join(id);
+      return id;
     } finally {
       release(id);
     }

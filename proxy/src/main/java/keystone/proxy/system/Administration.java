@@ -21,6 +21,7 @@ import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.AttemptMode;
 import keystone.proxy.attempt.GraphServices;
 import keystone.proxy.attempt.Inputs;
+import keystone.proxy.attempt.OwnChanges;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.catalog.SettingGuard;
 import keystone.proxy.cluster.DirectoryAccess;
@@ -39,6 +40,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Watchdog;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
+import keystone.query.graph.WriteSet;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
@@ -86,7 +88,7 @@ public final class Administration implements Transactor, AutoCloseable {
     }
 
     public Reader reader() {
-      return readerAt(view.snapshot());
+      return readerAt(view.snapshot(), new WriteSet());
     }
 
     /** For scans of a range of the partitions. */
@@ -176,6 +178,19 @@ public final class Administration implements Transactor, AutoCloseable {
       new Janitor(loop, this).passInheritedDeletes();
       retries.pauseAfter(new StaleSnapshot(ErrorCode.UNAVAILABLE, result.message()), lifeline);
     }
+  }
+
+  /**
+   * As {@link #closeNames}, for a transaction that must not wait with its writes pending.
+   *
+   * @throws RetryReason if someone else has closed one
+   */
+  public Catalog.Fence closeTypesAtOnce(int[] types) {
+    CommandResult result = tryToClose(new int[0], types);
+    if (result.error() == ErrorCode.CONFLICT) {
+      throw new StaleSnapshot(ErrorCode.CONFLICT, result.message());
+    }
+    return new Catalog.Fence(result.orThrow().value(), new int[0], types);
   }
 
   /** Removes a fence, without waiting. */
@@ -284,7 +299,12 @@ public final class Administration implements Transactor, AutoCloseable {
    * Reads at a new version. If the cluster changes under it, the work is run again from the start.
    */
   public <T> T read(Function<Reader, T> work) {
-    return atNewVersion(snapshot -> work.apply(readerAt(snapshot)));
+    return read(new WriteSet(), work);
+  }
+
+  /** The same, with a transaction's writes laid over what has been committed. */
+  public <T> T read(WriteSet own, Function<Reader, T> work) {
+    return atNewVersion(snapshot -> work.apply(readerAt(snapshot, own)));
   }
 
   /**
@@ -397,10 +417,18 @@ public final class Administration implements Transactor, AutoCloseable {
     }
   }
 
-  private Reader readerAt(Snapshot snapshot) {
+  private Reader readerAt(Snapshot snapshot, WriteSet own) {
     ReadView view = new ReadView(snapshot, lifeline, () -> {});
-    return (spec, input) ->
-        graph.reads().open(view, spec.withoutExpired(snapshot.catalog()), input, List.of());
+    return (planned, input) -> {
+      ReadSpec spec = planned.withoutExpired(snapshot.catalog());
+      return graph
+          .reads()
+          .open(
+              view,
+              spec,
+              input,
+              OwnChanges.narrowedTo(spec, own.visibleTo(spec, input.vertices())));
+    };
   }
 
   private CommandResult tryToClose(int[] labels, int[] types) {

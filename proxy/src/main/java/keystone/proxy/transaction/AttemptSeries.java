@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Supplier;
-import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Clearance;
@@ -249,16 +248,17 @@ final class AttemptSeries {
   /** Returns false if there are none. */
   boolean prepareWrites(Attempt current) {
     meter.stop();
-    List<Change> changes = current.finalChanges(idempotencyKey);
+    boolean usesKey = idempotencyKey != null && !current.writes().cancelsOut();
+    List<Change> changes = current.finalChanges(usesKey ? idempotencyKey : null);
     if (!changes.isEmpty()) {
       locks().prepare(current, changes, history.isReplayable());
     }
     return !changes.isEmpty();
   }
 
-  /** The catalog as the statement that has just succeeded left it. */
-  Catalog draftCatalog() {
-    return requireNonNull(attempt).draftCatalog();
+  /** The attempt in which a statement has just succeeded. */
+  Attempt latest() {
+    return requireNonNull(attempt);
   }
 
   /** Whether a commit has anything to do. */

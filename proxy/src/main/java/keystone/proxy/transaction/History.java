@@ -36,7 +36,9 @@ final class History {
       Catalog catalog,
       Inputs.Draws draws,
       List<@Nullable Object[]> rows,
+      boolean isCutShort,
       Map<Counter, Long> counters,
+      List<?> targets,
       Position callsFrom,
       Position callsTo) {}
 
@@ -44,6 +46,8 @@ final class History {
   private final List<Step> steps = new ArrayList<>();
   private List<@Nullable Object[]> unfinishedRows = new ArrayList<>();
   private long rowBytes;
+  private int settledEdits;
+  private boolean isCutShort;
   private boolean lost;
 
   History(AdministrativeCalls calls) {
@@ -64,6 +68,11 @@ final class History {
     }
   }
 
+  /** The client wants no more rows of the current statement, so a replay stops there too. */
+  void cutShort() {
+    isCutShort = true;
+  }
+
   void addRow(@Nullable Object[] row) {
     if (lost) {
       return;
@@ -79,24 +88,29 @@ final class History {
       PreparedStatement statement,
       Map<String, @Nullable Object> parameters,
       long startMillis,
-      Catalog catalog,
+      Attempt attempt,
       Inputs.Draws draws,
       Summary summary) {
     calls.requireNoneLeftOut();
     if (!lost) {
+      List<?> targets = targetsAfter(settledEdits, attempt);
+      settledEdits += targets.size();
       steps.add(
           new Step(
               statement,
               parameters,
               startMillis,
-              catalog,
+              attempt.draftCatalog(),
               draws,
               unfinishedRows,
-              summary.updates(),
+              isCutShort,
+              summary.counters(),
+              targets,
               calls.settled(),
               calls.position()));
       unfinishedRows = new ArrayList<>();
     }
+    isCutShort = false;
     calls.settle();
   }
 
@@ -111,6 +125,7 @@ final class History {
   }
 
   private void replaySteps(Attempt attempt) {
+    int edits = 0;
     for (Step step : steps) {
       Iterator<@Nullable Object[]> seen = step.rows().iterator();
       attempt.inputs().drawFrom(step.draws());
@@ -123,18 +138,30 @@ final class History {
                 step.parameters(),
                 step.startMillis(),
                 step.catalog(),
-                row ->
-                    Replays.requireSame(
-                        seen.hasNext()
-                            && ReturnedValues.same(
-                                Arrays.asList(seen.next()), Arrays.asList(row))));
+                row -> {
+                  Replays.requireSame(
+                      seen.hasNext()
+                          && ReturnedValues.same(Arrays.asList(seen.next()), Arrays.asList(row)));
+                  if (step.isCutShort() && !seen.hasNext()) {
+                    throw new Transaction.NoMoreRowsWanted();
+                  }
+                });
+      } catch (Transaction.NoMoreRowsWanted _) {
+        summary = Summary.EMPTY;
       } catch (KeystoneException e) {
         throw isAboutTheData(e.code()) ? Replays.diverged() : e;
       }
-      Replays.requireSame(!seen.hasNext() && summary.updates().equals(step.counters()));
+      Replays.requireSame(!seen.hasNext() && summary.counters().equals(step.counters()));
+      Replays.requireSame(targetsAfter(edits, attempt).equals(step.targets()));
+      edits += step.targets().size();
       Replays.requireSame(calls.position().equals(step.callsTo()));
     }
     calls.restartStatement();
+  }
+
+  /** A replayed schema command must not meet a namesake, or make a constraint in place of a key. */
+  private static List<?> targetsAfter(int edits, Attempt attempt) {
+    return attempt.changesCatalog() ? attempt.draft().targetsAfter(edits) : List.of();
   }
 
   /** The statement succeeded before, so such an error only shows that the data has changed. */

@@ -248,7 +248,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       if (statement.kind() != Kind.READ) {
         throw e;
       }
-      history.lose();
+      history.cutShort();
       summary = Summary.EMPTY;
     }
     services.outcomes().lateEdges += writes ? summary.lateEdges() : 0;
@@ -264,7 +264,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
           statement,
           parameters,
           startMillis,
-          attempts.draftCatalog(),
+          attempts.latest(),
           attempts.inputs.endStatement(),
           summary);
     }

@@ -105,7 +105,7 @@ final class StatementRun implements Supplier<Summary> {
     Summary summary = attempt.run(statement, parameters, startMillis, rows);
     if (attempt.speculation() instanceof SpeculativeWrite write) {
       if (attempts.prepareWrites(attempt)) {
-        write.notePrepared();
+        write.notePrepared(attempt.writes());
       }
     } else if (writes
         && commit == null

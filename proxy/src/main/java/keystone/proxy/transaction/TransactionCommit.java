@@ -80,7 +80,7 @@ final class TransactionCommit {
       CatalogCommit commit =
           new CatalogCommit(administration, draft, guard, client.lifeline(), client::reviewRights);
       if (writes != null) {
-        return client.publish(draft, () -> commit.publishWith(writes));
+        return client.publish(draft, () -> commit.publishWith(writes, attempt.writes()));
       }
       // A build may take hours.
       attempt.releaseSnapshot();

@@ -12,6 +12,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.value.EdgeValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edges that a statement has written with a time that has expired, or that their retention
@@ -29,11 +30,34 @@ final class ExpiredWrites {
 
   /** Notes that an edge has been created with this row. */
   void note(EdgeValue edge, PropertyMap row) {
-    note(edge, PropertyMap.EMPTY, row);
+    noteTime(edge, PropertyMap.EMPTY, row);
   }
 
-  /** Notes a change of an edge's row. A time that it had before is not held against it. */
+  /**
+   * Notes a change of an edge's row. A new time may bring back an edge that has expired for a
+   * rival, so it conflicts with a MERGE that makes another in its place.
+   */
   void note(EdgeValue edge, PropertyMap before, PropertyMap after) {
+    TimeProperty time = execution.graph().draftCatalog().time(edge.type());
+    if (time != null
+        && time.expires()
+        && !Objects.equals(after.get(time.property()), before.get(time.property()))) {
+      execution.graph().writes().holdPair(edge.start(), edge.type(), edge.end());
+    }
+    noteTime(edge, before, after);
+  }
+
+  /**
+   * Whether an end has been deleted by a read that the statement's own cutoff hid the edge from.
+   */
+  boolean wentWithAnEnd(EdgeValue edge) {
+    Entities entities = execution.entities();
+    return (entities.isDeleted(edge.start()) || entities.isDeleted(edge.end()))
+        && hasExpired(edge, entities.row(edge));
+  }
+
+  /** A time that it had before is not held against it. */
+  private void noteTime(EdgeValue edge, PropertyMap before, PropertyMap after) {
     TimeProperty time = execution.graph().draftCatalog().time(edge.type());
     if (time == null || !time.expires()) {
       return;
@@ -63,9 +87,8 @@ final class ExpiredWrites {
         continue;
       }
       Object value = entities.row(edge).get(time.property());
-      // An edge that was live when its client was answered has since expired like any other.
-      boolean stands = answered != null && !time.isStricterThan(answered.time(edge.type()));
-      String objection = stands ? null : time.objectionTo(value);
+      TimeProperty judge = answered == null ? time : judgedBy(time, answered.time(edge.type()));
+      String objection = judge.objectionTo(value);
       if (objection != null) {
         throw new KeystoneException(
             ErrorCode.CONSTRAINT_VIOLATED,
@@ -75,9 +98,19 @@ final class ExpiredWrites {
                     catalog.types().name(edge.type()),
                     objection));
       }
-      expired += time.hasExpired(value) ? 1 : 0;
+      expired += judge.hasExpired(value) ? 1 : 0;
     }
     return expired;
+  }
+
+  /**
+   * What a replay is judged by. A time that was live when the client was answered has since expired
+   * like any other, unless someone has set a new rule.
+   */
+  private static TimeProperty judgedBy(TimeProperty now, @Nullable TimeProperty answered) {
+    return answered == null || now.isStricterThan(answered) || now.hasLeaptFrom(answered)
+        ? now
+        : answered;
   }
 
   /** Returns, and forgets, those of a vertex that have been neither deleted nor brought back. */

@@ -54,14 +54,7 @@ public record EntryCensus(long claims, long entries, long owning, long breaches)
     }
     ReadSpec count =
         new ReadSpec.Scan(unique.entryLabel(), List.of(), Limit.NONE, Projection.COUNT);
-    long entries = 0;
-    try (Read read = reads.apply(count, ReadInput.NONE)) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        for (int group = 0; group < rows.groupCount(); group++) {
-          entries += rows.end(group) - rows.start(group);
-        }
-      }
-    }
+    long entries = Read.count(reads.apply(count, ReadInput.NONE));
     return new EntryCensus(claimed, entries, claimed - missing, breaches);
   }
 

@@ -5,6 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A read in flight. The executor always closes it, perhaps before its end. */
 public interface Read extends AutoCloseable {
+  /** Takes a read to its end, closes it, and returns how many rows it had or counted. */
+  static long count(Read read) {
+    try (read) {
+      long count = 0;
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int group = 0; group < rows.groupCount(); group++) {
+          count += rows.end(group) - rows.start(group);
+        }
+      }
+      return count;
+    }
+  }
+
   /** A read whose answer is known already: one chunk, or none. */
   static Read of(@Nullable Rows answer) {
     return new Read() {

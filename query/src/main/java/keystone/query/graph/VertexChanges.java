@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
@@ -97,12 +98,24 @@ final class VertexChanges {
   /** Whether they conflict with a concurrent creation or deletion of the vertex. */
   boolean holdExistence() {
     for (Change change : changes) {
-      if (change != null
-          && !(change instanceof Change.HoldPair || change instanceof Change.HoldName)) {
+      if (change != null && !isHold(change)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether they only hold, or delete the vertex that they created. */
+  boolean cancelOut() {
+    List<Change> writes =
+        changes.stream().filter(Objects::nonNull).filter(change -> !isHold(change)).toList();
+    return writes.isEmpty()
+        || (writes.getFirst() instanceof Change.PutVertex
+            && writes.getLast() instanceof Change.DeleteVertex);
+  }
+
+  private static boolean isHold(Change change) {
+    return change instanceof Change.HoldPair || change instanceof Change.HoldName;
   }
 
   boolean onlyCreate() {

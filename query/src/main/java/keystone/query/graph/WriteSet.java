@@ -39,6 +39,11 @@ public final class WriteSet {
     return byVertex.isEmpty();
   }
 
+  /** Whether the transaction has deleted all that it created, and written nothing else. */
+  public boolean cancelsOut() {
+    return byVertex.values().stream().allMatch(VertexChanges::cancelOut);
+  }
+
   /** The memory that the changes take, with a shared value counted each time. It only grows. */
   public long sizeBytes() {
     return sizeBytes;

@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import keystone.model.catalog.Unique;
+import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -252,10 +254,11 @@ final class CatalogCommitTest {
   }
 
   @Test
-  void aLabelThatComesIntoUseGetsAConstraintInPlaceOfAKey() {
+  void anAnnouncedKeyFailsIfItsLabelComesIntoUseAndTheRetryMakesAConstraint() {
     OpenTransaction open = begin(SHOP_KEY);
     run("CREATE (:Shop {id: 1})");
-    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(open.commit()).startsWith("CONFLICT");
+    run(SHOP_KEY);
     assertThat(run("CALL keystone.checkConstraint('shop')")).isEqualTo("[1, 1, 0, 0]");
   }
 
@@ -275,6 +278,82 @@ final class CatalogCommitTest {
     String rivals = view(this::run);
     assertThat(open.commit()).startsWith("CONFLICT");
     assertThat(view(this::run)).isEqualTo(rivals);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DROP INDEX old         | CREATE INDEX old FOR (p:Person) ON (p.phone)
+          DROP CONSTRAINT mail   | CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.phone IS UNIQUE
+          DROP CONSTRAINT unused | CREATE CONSTRAINT unused FOR (u:Unused) REQUIRE u.mail IS UNIQUE
+          CALL keystone.setTimeProperty('PAID', 'ts') | CALL keystone.setTimeProperty('PAID', 'n')
+          """)
+  void aCommitDoesNotUndoWhatARivalHasPutInThatPlace(String command, String replacement) {
+    OpenTransaction open = begin(command);
+    run(command);
+    run(replacement);
+    String rivals = view(this::run);
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(view(this::run)).isEqualTo(rivals);
+  }
+
+  @Test
+  void norAnIndexThatItsProxyHasNotHeardOf() {
+    OpenTransaction open = begin("DROP INDEX old");
+    cluster.unheard(() -> {
+      run("DROP INDEX old");
+      run("CREATE INDEX old FOR (p:Person) ON (p.phone)");
+    });
+    assertThat(open.commit()).startsWith("CONFLICT");
+  }
+
+  @Test
+  void aNewNameDoesNotBringARedefinedIndexIntoATransaction() {
+    String search =
+        "CALL db.index.fulltext.queryNodes('words', 'x') YIELD node RETURN labels(node)";
+    run("CREATE (:Customer {name: 'x'}), (:Merchant {name: 'x'})");
+    run("CREATE FULLTEXT INDEX words FOR (n:Customer) ON EACH [n.name]");
+    OpenTransaction open = begin(search);
+    run("DROP INDEX words");
+    run("CREATE FULLTEXT INDEX words FOR (n:Merchant) ON EACH [n.name]");
+    assertThat(open.run("CREATE ({novel: 1})")).startsWith("CONFLICT");
+  }
+
+  @Test
+  void aTransactionThatHasDiscardedRowsIsReplayed() {
+    OpenTransaction open = begin();
+    cluster.await(
+        open.start(transaction ->
+            transaction
+                .run(
+                    transaction.prepare("UNWIND range(1, 30) AS i RETURN i"),
+                    Map.of(),
+                    _ -> {
+                      throw new Transaction.NoMoreRowsWanted();
+                    })
+                .toString()));
+    open.run(COUNT);
+    run(COUNT);
+    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(run(COUNTED)).isEqualTo("[2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE (n:Person {id: 9}) DELETE n",
+        "MATCH (p:Person {id: 1}) MERGE (p)-[r:R]->(p) DELETE r"
+      })
+  void deletingOnlyWhatItCreatedLeavesATransactionsKeyFree(String nothing) {
+    TransactionOptions keyed = new TransactionOptions(false, 0, Map.of("idempotencyKey", "once"));
+    for (String statement : List.of(nothing, COUNT)) {
+      cluster.await(
+          cluster.start(1, keyed, one -> CalmCluster.autoCommit(one, statement, Map.of())));
+    }
+    assertThat(run(COUNTED)).isEqualTo("[1]");
   }
 
   @Test

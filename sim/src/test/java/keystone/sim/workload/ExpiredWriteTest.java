@@ -50,6 +50,16 @@ final class ExpiredWriteTest {
   }
 
   @Test
+  void twoMergesLeaveOneEdgeThoughItExpiresBetweenThem() {
+    String merge = "MATCH (a:A {id: 1}), (b:A {id: 2}) MERGE (a)-[e:T]->(b) SET e.ts = 200";
+    OpenTransaction first = OpenTransaction.after(cluster, merge);
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 150)");
+    cluster.run(0, merge);
+    assertThat(first.commit()).isEqualTo("ok");
+    assertThat(cluster.run(1, STATE)).isEqualTo("[1, 2]");
+  }
+
+  @Test
   void itHoldsItsEndsOnlyIfItHasComeBack() {
     assertThatThrownBy(() -> cluster.run(0, EXPIRE + "SET e.ts = 200 WITH a DELETE a"))
         .hasMessageContaining("still has relationships");

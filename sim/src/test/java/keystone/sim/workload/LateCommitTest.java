@@ -56,10 +56,10 @@ final class LateCommitTest {
     cluster.run(0, "CREATE INDEX n FOR (a:A) ON (a.n)");
     Predicate<Tick> drops =
         tick ->
-            tick.work()
-                .commands()
-                .contains(
-                    new SessionCommand.ChangeCatalog(List.of(new SessionCommand.DropIndex("n"))));
+            tick.work().commands().stream()
+                .anyMatch(command ->
+                    command instanceof SessionCommand.ChangeCatalog all
+                        && all.changes().contains(new SessionCommand.DropIndex("n")));
     delayWorkFrom(drops);
     assertUnknown("DROP INDEX n");
 

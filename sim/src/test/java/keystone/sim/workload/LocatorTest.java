@@ -11,6 +11,8 @@ import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
+import keystone.wire.directory.Listing;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.locate.Locate;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.Read;
@@ -95,6 +97,29 @@ final class LocatorTest {
     assertThat(cluster.messages).hasAtLeastOneElementOfType(Locate.class);
     cluster.losesTicks = false;
     assertThat(cluster.await(seen)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aLookupThatFindsNoPartitionDoesNotMixItsVersionWithAnEarlyFetchs() {
+    index("(u:User) ON (u.mail)", "()-[p:PAID]-() ON (p.ref)");
+    cluster.run(1, "MATCH (u:User {id: 1}) SET u.mail = 'old'");
+    cluster.simulation.runFor(Duration.ofMillis(20));
+    cluster.run(1, "RETURN 1");
+    cluster.losesTicks = true;
+    String lookups =
+        "MATCH (u:User {id: 1}) WITH u.mail AS mail"
+            + " CALL (mail) { MATCH ()-[p:PAID {ref: mail}]->() RETURN count(p) AS none }"
+            + " CALL (mail) { MATCH (o:User {mail: mail}) RETURN count(o) AS owners } RETURN none, owners";
+    CompletableFuture<String> seen =
+        cluster.start(1, transaction -> CalmCluster.autoCommit(transaction, lookups, Map.of()));
+    cluster.simulation.runFor(Duration.ofMillis(20));
+    cluster.run(0, "MATCH (u:User {id: 1}) SET u.mail = 'new'");
+    cluster.run(0, "CALL keystone.checkpoint('to flush')");
+    int mails = cluster.catalog().indexes().getFirst().id();
+    cluster.administer(all -> all.change(new SessionCommand.ListValues(Listing.unlisted(mails))));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    cluster.losesTicks = false;
+    assertThat(cluster.await(seen)).isEqualTo("[0, 1]");
   }
 
   @Test

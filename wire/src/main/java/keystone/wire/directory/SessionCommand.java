@@ -22,6 +22,7 @@ import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A change that a proxy asks of the directory. Each is applied at most once, in the order sent. */
@@ -346,6 +347,13 @@ public sealed interface SessionCommand {
 
   /** Removes an index. The result's value is its id, or 0 if there was none of that name. */
   record DropIndex(String name) implements SessionCommand {
+    /** The changes that drop an index, and where the level allows it no namesake in its place. */
+    public static List<SessionCommand> only(int id, String name, int level) {
+      return Level.SECOND.isIn(level)
+          ? List.of(new RequireIndex(id), new DropIndex(name))
+          : List.of(new DropIndex(name));
+    }
+
     @Override
     public void write(ByteWriter out) {
       out.writeByte(8);

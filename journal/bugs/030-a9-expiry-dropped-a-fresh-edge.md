@@ -1,0 +1,25 @@
+# Expiry dropped a fresh, confirmed edge
+
+**Found by** the testers of commits, of the core and of the catalog, all models. Two parts were already in this journal as left open.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A replayed commit wrote a time that had expired, or a string, under a default retention | A replay dropped every objection, on the assumption that it writes the same times. Only rows and counters are compared | It is judged by the settings that its client was answered under, and its count of late edges is compared too |
+| `expireBefore` in milliseconds on an empty type dropped an edge in seconds that was written before its commit | A cutoff was judged only by its call | Rule E5: the commit closes the type and judges again |
+| A migration to milliseconds with `setRetention` dropped a live writer's edge | The commit could not see the transaction's own corrections, and so judged nothing | The same, with the transaction's writes laid over the latest version |
+| A first cutoff emptied a running import, which counted no late edge | Directory and importer asked only whether a *retention* had become stricter | The cutoff needs the type's fence, and so waits. An import that has not yet closed the type fails |
+| A short write took a late edge, on a proxy that had not heard of the cutoff's last move | Cutoffs mattered only to writes that read edges | It runs again if an edge that it adds has expired at its fresh version |
+
+**Judging again without a fence** was proposed, since a fence stops a type's writers for a whole read. But an edge that commits between that read
+and the command is lost all the same. The old code judged a retention again in that way, and fails the test that tries each moment.
+
+**A wrong turn.** A commit that was declined behind its own fence replayed at once, met that fence still standing, and failed. A draft that meets a
+closed type now waits, as a write does.
+
+**Cost.** Writes to a type wait while its first retention, or a leaping cutoff, is judged at the commit. That is a sample of 10,000 times and a search by
+segments' bounds, but all of the edges if their times are floats. It was not measured. Ordinary moves of a cutoff close nothing.
+
+**What is left.** A number below a billion is no time from 2001 to 2096 in any unit, so nothing tells seconds of 1999 from milliseconds of 1970.
+If none of 10,000 sampled times is a number, numbers beyond them are still not sought.
+
+**Tests.** Ten cases of `JudgedAtCommitTest` failed on the old code. `RetainedImportTest.soDoesAFirstCutoff` has the importer's side.
