@@ -77,25 +77,19 @@ public final class CommandLease implements LeaseHolder {
 
   /** Returns once every endpoint has shown the cluster's marker, and otherwise throws (B2). */
   public static void require(ClusterSession session, BlobStore blobs) {
-    run(session, blobs, List.of());
+    confirmUploads(session, blobs, List.of());
   }
 
   /** Throws unless the cluster's bucket has every object of these attachments (B7, B8). */
   public static void confirm(ClusterSession session, BlobStore blobs, List<Change> attachments) {
-    confirmSegments(
-        session,
-        blobs,
-        attachments.stream().map(change -> SegmentRef.of((Change.AttachSegment) change)).toList());
-  }
-
-  public static void confirmSegments(
-      ClusterSession session, BlobStore blobs, List<SegmentRef> segments) {
+    List<SegmentRef> segments =
+        attachments.stream().map(change -> SegmentRef.of((Change.AttachSegment) change)).toList();
     if (!segments.isEmpty()) {
-      run(session, blobs, List.copyOf(new Manifest(0, segments).objectSizes().keySet()));
+      confirmUploads(session, blobs, List.copyOf(new Manifest(0, segments).objectSizes().keySet()));
     }
   }
 
-  private static void run(ClusterSession session, BlobStore blobs, List<String> uploads) {
+  public static void confirmUploads(ClusterSession session, BlobStore blobs, List<String> uploads) {
     long clusterId = session.call(Administration::clusterId);
     OwnerRecord first = session.ownerRecord();
     try {

@@ -2,7 +2,6 @@ package keystone.cli.admin;
 
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
 import keystone.blob.s3.S3BlobStore;
@@ -22,7 +21,6 @@ import keystone.model.value.ElementIds;
 import keystone.node.history.Rebuild;
 import keystone.proxy.system.Administration;
 import keystone.store.StoreSettings;
-import keystone.store.manifest.Manifest;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
 import picocli.CommandLine.Command;
@@ -77,13 +75,7 @@ final class RebuildCommand implements Callable<Integer> {
       // First, since nothing can tell it again afterwards.
       report(plan, out);
       if (!checkOnly) {
-        CommandLease.confirmSegments(
-            session,
-            blobs,
-            plan.manifests().values().stream()
-                .map(Manifest::segments)
-                .flatMap(List::stream)
-                .toList());
+        CommandLease.confirmUploads(session, blobs, plan.objectNames());
         Fibers.call(
             loop,
             () -> {

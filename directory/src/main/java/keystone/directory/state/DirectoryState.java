@@ -352,11 +352,12 @@ public final class DirectoryState {
         .forEach(taken -> placements.recover(taken.partition(), List.of(taken.copy()), version));
     edit(editor -> {
       editor.outdateAllWriters();
-      editor.uniques().rebuildAll(rebuilt.formerUniques(), () -> ++lastIndexId);
+      editor.uniques().rebuildAll(rebuilt.formerUniques(), has(Level.SECOND), () -> ++lastIndexId);
       editor.setFeed(Feed.Mode.OFF);
       editor.setFeed(catalog.feed().mode());
     });
     catalog.indexes().forEach(index -> outliers.add(version, Listing.unlisted(index.id())));
+    catalog.indexes().forEach(index -> values.add(version, Listing.unlisted(index.id())));
   }
 
   private void found(Command.Found found) {

@@ -109,7 +109,7 @@ public final class HistoryTable {
                   inheritance.sinceSeconds(),
                   inheritance.released());
       case HistoryCommand.Release() -> release(version);
-      case HistoryCommand.Reinstate _ -> restartArchive(change, version, ownerEpoch);
+      case HistoryCommand.Reinstate rebuilt -> restartArchive(rebuilt, change, version, ownerEpoch);
       case HistoryCommand.Pass(), HistoryCommand.OutdateWrites() -> {}
     }
     publish();
@@ -130,9 +130,15 @@ public final class HistoryTable {
     }
   }
 
-  /** It skips the versions of the loss, so that no restore can pass through them (Q5). */
-  private void restartArchive(Command.ChangeHistory change, long version, int ownerEpoch) {
-    archive = new HistoryState.Archive(archive.swept(), archive.start(), version, "");
+  /** It goes on from the rebuilt copies' version if it can, and else skips the loss (Q5). */
+  private void restartArchive(
+      HistoryCommand.Reinstate rebuilt,
+      Command.ChangeHistory change,
+      long version,
+      int ownerEpoch) {
+    long frontier =
+        rebuilt.archived() >= Math.max(1, archive.frontier()) ? rebuilt.archived() : version;
+    archive = new HistoryState.Archive(archive.swept(), archive.start(), frontier, "");
     HistoryCommand next = new HistoryCommand.Schedule(version - 1, maxKeepSeconds, true);
     apply(
         new Command.ChangeHistory(next, change.timeMillis(), change.membersSeconds()),

@@ -181,8 +181,11 @@ final class Uniques {
     all.replaceAll(unique -> unique.worker() == session ? released(unique) : unique);
   }
 
-  /** Drops every entry that there is, or may have come back, and builds the constraints anew. */
-  void rebuildAll(List<Unique> former, IntSupplier newIds) {
+  /**
+   * Drops every entry that there is, or may have come back, and builds the constraints anew. Each
+   * takes two places meanwhile.
+   */
+  void rebuildAll(List<Unique> former, boolean mayPassLimit, IntSupplier newIds) {
     all.clear();
     Set<Integer> entryLabels = new HashSet<>();
     for (Unique unique : Stream.concat(old.uniques().stream(), former.stream()).toList()) {
@@ -191,7 +194,9 @@ final class Uniques {
       }
     }
     for (Unique unique : old.uniques()) {
-      if (!unique.isDropped() && !unique.isTentative() && all.size() < Unique.MAX_COUNT) {
+      if (!unique.isDropped()
+          && !unique.isTentative()
+          && (mayPassLimit || all.size() < Unique.MAX_COUNT)) {
         all.add(unique.anew(newIds.getAsInt(), freeEntryLabel(), Unique.State.BUILDING));
       }
     }
@@ -212,6 +217,11 @@ final class Uniques {
       int id, SessionCommand.DeclareUnique declared, Unique.State state, long worker) {
     if (!declared.tentative()) {
       requireNoneLike(declared.type(), declared.label(), declared.properties());
+    }
+    if (all.size() >= Unique.MAX_COUNT) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A database may have at most " + Unique.MAX_COUNT + " unique constraints besides keys");
     }
     return new Unique(
         id,
@@ -242,11 +252,6 @@ final class Uniques {
   private int freeEntryLabel() {
     BitSet taken = new BitSet();
     all.forEach(unique -> taken.set(unique.entryLabel() - Unique.FIRST_ENTRY_LABEL));
-    if (all.size() >= Unique.MAX_COUNT) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A database may have at most " + Unique.MAX_COUNT + " unique constraints besides keys");
-    }
     return Unique.FIRST_ENTRY_LABEL + taken.nextClearBit(0);
   }
 

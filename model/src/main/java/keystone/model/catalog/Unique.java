@@ -25,7 +25,7 @@ public record Unique(
     State state,
     Slices slices,
     long worker) {
-  /** The most that a catalog holds, those being dropped included. */
+  /** None is declared beyond this many, those being dropped included. */
   public static final int MAX_COUNT = 1_024;
 
   public static final int FIRST_ENTRY_LABEL = Catalog.FIRST_INTERNAL_LABEL + 1_024;

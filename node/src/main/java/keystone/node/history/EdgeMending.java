@@ -1,36 +1,23 @@
 package keystone.node.history;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
-import keystone.model.TransactionId;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadSpec;
-import keystone.runtime.Fiber;
-import keystone.store.Store;
 import keystone.store.column.Chunk;
 import keystone.store.job.StoredRows;
-import keystone.store.manifest.Manifest;
-import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
-import keystone.store.partition.Partition;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.VertexKey;
-import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.ChangeFile;
 
 /**
@@ -41,38 +28,15 @@ import keystone.wire.history.ChangeFile;
 final class EdgeMending {
   private static final int HALVES_A_FLUSH = 100_000;
 
-  private final Store store;
+  private final LostPartitions lost;
   private final StoredRows stored;
-  private final Catalog catalog;
-  private final int partitionCount;
-  private final IntFunction<String> prefixes;
-  private final Map<Integer, Partition> lost = new TreeMap<>();
   private final Map<Long, Change.EdgeChange> unflushed = new LinkedHashMap<>();
   private final List<VertexId> bareVertices = new ArrayList<>();
-  private long version;
   private long mended;
 
-  /**
-   * Starts from the partitions as the archive has them.
-   *
-   * @param version no manifest or change is past it
-   * @param prefixes gives a new one each time
-   */
-  EdgeMending(
-      Store store,
-      StoredRows stored,
-      ClusterImage image,
-      Map<Integer, Manifest> manifests,
-      long version,
-      IntFunction<String> prefixes) {
-    this.store = store;
+  EdgeMending(LostPartitions lost, StoredRows stored) {
+    this.lost = lost;
     this.stored = stored;
-    this.catalog = image.catalog();
-    this.partitionCount = image.partitionCount();
-    this.version = version;
-    this.prefixes = prefixes;
-    manifests.forEach((id, manifest) ->
-        lost.computeIfAbsent(id, _ -> store.newPartition(id, partitionCount)).install(manifest));
   }
 
   /** Takes each of the other partitions' commits in order. */
@@ -85,17 +49,6 @@ final class EdgeMending {
         default -> {}
       }
     }
-  }
-
-  /**
-   * The manifests are all at one version, which is later than the first by the number of flushes.
-   */
-  Map<Integer, Manifest> finish() {
-    flush();
-    Map<Integer, Manifest> manifests = new TreeMap<>();
-    lost.forEach((id, data) -> manifests.put(id, data.manifest()));
-    lost.values().forEach(Partition::close);
-    return manifests;
   }
 
   long mended() {
@@ -128,7 +81,7 @@ final class EdgeMending {
   private void mirror(Change.EdgeChange half) {
     VertexId lostEnd = half.far();
     VertexId keptEnd = half.vertex();
-    if (!lost.containsKey(lostEnd.partition(partitionCount))) {
+    if (!lost.hold(lostEnd)) {
       return;
     }
     Direction back = half.direction() == Direction.OUT ? Direction.IN : Direction.OUT;
@@ -150,48 +103,27 @@ final class EdgeMending {
     }
   }
 
-  private void flush() {
-    version++;
+  /** Call it once more after the last commit. */
+  void flush() {
     mended += unflushed.size();
-    Map<Integer, List<Change.EdgeChange>> byPartition =
-        unflushed.values().stream()
-            .collect(groupingBy(half -> half.vertex().partition(partitionCount)));
-    unflushed.clear();
-    for (Partition data : lost.values()) {
-      List<Change.EdgeChange> halves = byPartition.getOrDefault(data.id(), List.of());
-      List<Change> changes = new ArrayList<>();
-      for (VertexId vertex : absentEnds(data, halves)) {
-        bareVertices.add(vertex);
-        changes.add(new Change.PutVertex(vertex, PropertyMap.EMPTY));
-      }
-      changes.addAll(halves);
-      data.commit(data.prepare(new TransactionId(0, version), changes), version);
-      ManifestEdit edit =
-          Fiber.await(store.flush(data, version, prefixes.apply(data.id()), catalog));
-      data.install(requireNonNull(edit.applyTo(data.manifest())));
+    List<Change> changes = new ArrayList<>();
+    for (VertexId vertex : absentEnds()) {
+      bareVertices.add(vertex);
+      changes.add(new Change.PutVertex(vertex, PropertyMap.EMPTY));
     }
+    changes.addAll(unflushed.values());
+    unflushed.clear();
+    lost.commit(changes);
   }
 
-  private Set<VertexId> absentEnds(Partition data, List<Change.EdgeChange> halves) {
-    VertexId[] ends =
-        halves.stream()
+  private Set<VertexId> absentEnds() {
+    Set<VertexId> absent =
+        unflushed.values().stream()
             .filter(Change.AddEdge.class::isInstance)
             .map(Change::vertex)
-            .distinct()
-            .toArray(VertexId[]::new);
-    Set<VertexId> absent = new LinkedHashSet<>(List.of(ends));
-    LocalReads reads = new LocalReads(store.newReader(), Map.of());
-    reads.start(
-        new LocalReads.Request(
-            data,
-            version,
-            ReadSpec.Fetch.EXISTENCE,
-            VertexColumn.of(ends),
-            rows ->
-                IntStream.range(0, rows.groupCount())
-                    .forEach(group -> absent.remove(ends[rows.input(group)])),
-            () -> {}));
-    reads.finish();
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    lost.read(
+        List.copyOf(absent), ReadSpec.Fetch.EXISTENCE, (vertex, _, _) -> absent.remove(vertex));
     return absent;
   }
 }

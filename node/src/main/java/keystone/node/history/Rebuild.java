@@ -6,13 +6,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.Store;
@@ -32,6 +36,7 @@ import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
 import keystone.wire.history.ChangeFile;
+import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.RebuiltCopy;
@@ -62,7 +67,17 @@ public final class Rebuild {
       ClusterImage image,
       Map<Integer, Manifest> manifests,
       long mendedEdges,
-      List<VertexId> bareVertices) {}
+      List<VertexId> bareVertices) {
+    /** Those that must be confirmed (B7) before it is applied. */
+    public List<String> objectNames() {
+      return manifests.values().stream()
+          .flatMap(manifest ->
+              Stream.concat(
+                  new Manifest(0, manifest.segments()).objectSizes().keySet().stream(),
+                  manifest.history().spills().stream().map(ChangeFileRef::name)))
+          .toList();
+    }
+  }
 
   /** The store tries failed reads again. */
   public Rebuild(
@@ -102,30 +117,38 @@ public final class Rebuild {
                 new KeystoneException(
                     ErrorCode.ARGUMENT,
                     "the bucket has no history that reaches to the loss. Restore a backup, or an earlier time"));
+    requireRoomForConstraints(point.catalog());
     List<Manifest> replayed =
         Replay.run(
             point, blobs, List.of(loop), settings, now.lost()::contains, this::newPrefix, _ -> {});
-    EdgeMending mending =
-        new EdgeMending(
+    Map<Integer, Manifest> archived =
+        now.lost().stream().collect(Collectors.toMap(id -> id, replayed::get));
+    LostPartitions partitions =
+        new LostPartitions(
             new Store(blobs, settings, loop),
-            new StoredRows(blobs, loop),
+            new HistoryUploads(loop, blobs),
             image,
-            now.lost().stream().collect(Collectors.toMap(id -> id, replayed::get)),
+            archived,
             now.version(),
             this::newPrefix);
+    StoredRows stored = new StoredRows(blobs, loop);
+    new RekeyedLabels(point.catalog(), image.catalog()).empty(partitions, archived, stored);
+    EdgeMending mending = new EdgeMending(partitions, stored);
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
     ReadAhead.forEach(
         new Shards(calls).archive(now, image, others, point.version()),
         file -> blobs.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT),
         (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, mending::follow));
-    Map<Integer, Manifest> manifests = mending.finish();
+    mending.flush();
+    Map<Integer, Manifest> manifests = partitions.finish();
     List<Description> checkpoints =
         history.descriptions(
             image.clusterId(),
             version ->
                 now.state().checkpoints().stream().anyMatch(each -> each.version() == version));
-    manifests.replaceAll((id, manifest) -> withHistory(id, manifest, checkpoints));
+    manifests.replaceAll((id, manifest) ->
+        withHistory(id, manifest, checkpoints, point.version(), partitions.spillsOf(id)));
     return Optional.of(new Plan(point, image, manifests, mending.mended(), mending.bareVertices()));
   }
 
@@ -143,17 +166,35 @@ public final class Rebuild {
     for (long version = 0; version < manifestVersion; ) {
       version = Fiber.await(directory.apply(new HistoryCommand.Pass())).version();
     }
-    HistoryCommand reinstate = new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques());
-    HistoryReply after =
-        HistoryClient.repeat(() -> directory.apply(reinstate), _ -> true, () -> {});
-    if (after.state().archive().frontier() < manifestVersion) {
+    HistoryCommand reinstate =
+        new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques(), plan.point.version());
+    HistoryClient.repeat(() -> directory.apply(reinstate), _ -> true, () -> {});
+    var _ = look();
+    if (!copies.stream()
+        .allMatch(taken -> image.placement(taken.partition()).inSync().contains(taken.copy()))) {
       throw changed();
+    }
+  }
+
+  /** At the first level, the directory drops those that it has no second place for (Q5). */
+  private void requireRoomForConstraints(Catalog archived) {
+    long entryLabels =
+        Stream.concat(image.catalog().uniques().stream(), archived.uniques().stream())
+            .map(Unique::entryLabel)
+            .distinct()
+            .count();
+    if (!image.has(Level.SECOND)
+        && entryLabels + image.catalog().declaredUniques().size() > Unique.MAX_COUNT) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "so many constraints can be kept only once the upgrade is finished. Run 'admin finalize' first");
     }
   }
 
   private HistoryReply look() {
     HistoryReply now = Fiber.await(directory.lookWithRouting(image.version()));
     image = image.with(ImageDelta.decode(now.delta()));
+    loop.level().hear(image.level());
     return now;
   }
 
@@ -190,13 +231,21 @@ public final class Rebuild {
     return new BucketLayout(image.clusterId(), image.ownerRecord().ownerEpoch());
   }
 
-  /** The manifest must go on keeping the objects of checkpoints (K2) and of imports (A8). */
-  private Manifest withHistory(int partition, Manifest manifest, List<Description> checkpoints) {
-    List<String> imported =
-        layout().importRoots(partition).stream()
-            .flatMap(folder -> Fiber.await(blobs.list(folder)).stream())
-            .map(BlobInfo::name)
-            .filter(name -> BucketLayout.leadingNumber(name) == partition)
+  /**
+   * The manifest must go on keeping the objects of checkpoints (K2), and those that imports and
+   * restores have attached (A8).
+   */
+  private Manifest withHistory(
+      int partition,
+      Manifest manifest,
+      List<Description> checkpoints,
+      long since,
+      List<ChangeFileRef> spills) {
+    List<String> attached =
+        Stream.concat(
+                namesIn(layout().importRoots(partition))
+                    .filter(name -> BucketLayout.leadingNumber(name) == partition),
+                namesIn(layout().partitionFolders(partition)).filter(BucketLayout::isStaged))
             .toList();
     return new Manifest(
         manifest.version(),
@@ -204,9 +253,13 @@ public final class Rebuild {
         checkpoints.stream().map(each -> each.manifests().get(partition)).toList(),
         List.of(),
         new KeptHistory(
-            manifest.version(),
-            List.of(),
-            List.of(new KeptHistory.Import(manifest.version(), imported))));
+            since, spills, List.of(new KeptHistory.Import(manifest.version(), attached))));
+  }
+
+  private Stream<String> namesIn(List<String> folders) {
+    return folders.stream()
+        .flatMap(folder -> Fiber.await(blobs.list(folder)).stream())
+        .map(BlobInfo::name);
   }
 
   private CompletableFuture<RebuiltCopy.Reply> give(Placement lost, Manifest manifest) {

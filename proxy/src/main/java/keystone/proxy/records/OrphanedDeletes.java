@@ -13,6 +13,7 @@ import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
+import keystone.query.graph.Graph;
 import keystone.runtime.Loop;
 import keystone.wire.directory.SessionCommand;
 import org.slf4j.Logger;
@@ -44,11 +45,16 @@ final class OrphanedDeletes {
       return listed.stream().filter(lock::closes).toList();
     }
 
-    /** Those that an earlier release listed, here or in a backup. */
+    /** An earlier release listed them, here or in a backup, or a rebuild has brought them back. */
     List<VertexId> listedButOpen() {
       return listed.stream()
           .filter(vertex -> catalog.locks().stream().noneMatch(lock -> lock.closes(vertex)))
           .toList();
+    }
+
+    /** Since there have been locks, a vertex is opened only when its delete has ended. */
+    boolean hasFinishedOnes() {
+      return catalog.lock(CatalogLock.INHERITED.ticket()) == null && !listedButOpen().isEmpty();
     }
   }
 
@@ -75,12 +81,24 @@ final class OrphanedDeletes {
         start(ticket, orphan.digests(), new SessionCommand.TakeLock(orphan.ticket(), ticket));
       }
     }
-    if (!survey.listedButOpen().isEmpty()) {
+    if (survey.hasFinishedOnes()) {
+      transactor.transact(OrphanedDeletes::unlistFinished);
+    } else if (!survey.listedButOpen().isEmpty()) {
       long ticket = newTicket();
       List<Long> digests = CatalogLock.digestsOf(survey.listedButOpen());
       start(ticket, digests, new SessionCommand.CloseVertices(ticket, digests));
     }
     openIfInherited(transactor, survey);
+  }
+
+  private static boolean unlistFinished(Graph graph) {
+    DeleteList list = new DeleteList(graph);
+    Survey survey = new Survey(graph.catalog(), list.vertices());
+    boolean found = survey.hasFinishedOnes();
+    if (found) {
+      survey.listedButOpen().forEach(list::remove);
+    }
+    return found;
   }
 
   /** As {@link Janitor#passInheritedDeletes}. */

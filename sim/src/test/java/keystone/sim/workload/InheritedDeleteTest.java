@@ -24,12 +24,7 @@ final class InheritedDeleteTest {
 
   @Test
   void aWriteToItIsNotLost() {
-    VertexId shop = VertexId.of(cluster.catalog().labels().token("Shop"), 1);
-    cluster.administer(administration ->
-        administration.transact(graph -> {
-          new StagedDelete(shop).begin(graph);
-          return true;
-        }));
+    listTheShop();
     upgrade();
 
     cluster.run(1, "MERGE (s:Shop {id: 1}) SET s.open = true");
@@ -37,6 +32,16 @@ final class InheritedDeleteTest {
 
     assertThat(cluster.run(1, "MATCH (s:Shop) RETURN s.open")).isEqualTo("[true]");
     assertThat(cluster.catalog().locks()).isEmpty();
+  }
+
+  @Test
+  void aListingThatARebuildHasBroughtBackDeletesNothing() {
+    listTheShop();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    upgrade();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.run(1, "MATCH (s:Shop) RETURN s.id")).isEqualTo("[1]");
   }
 
   @Test
@@ -68,6 +73,15 @@ final class InheritedDeleteTest {
     });
     cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(cluster.catalog().locks()).isEmpty();
+  }
+
+  private void listTheShop() {
+    VertexId shop = VertexId.of(cluster.catalog().labels().token("Shop"), 1);
+    cluster.administer(administration ->
+        administration.transact(graph -> {
+          new StagedDelete(shop).begin(graph);
+          return true;
+        }));
   }
 
   /** Adds what the directory does on meeting such a release's state: see InheritedLockTest. */

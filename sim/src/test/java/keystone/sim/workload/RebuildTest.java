@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
+import keystone.blob.Priority;
 import keystone.directory.client.HistoryClient;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
@@ -54,8 +56,11 @@ import keystone.wire.directory.Tick;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryRequest;
 import keystone.wire.history.ShardOrder;
+import keystone.wire.storage.PinnedManifests;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three nodes lose their disks while the archive lags, and their partitions are rebuilt. */
 final class RebuildTest {
@@ -94,11 +99,7 @@ final class RebuildTest {
     link(1);
     link(2);
     simulation.runFor(Duration.ofSeconds(5));
-    List<String> names =
-        observer.image().placement(3).inSync().stream()
-            .map(copy -> observer.image().node(copy.node()).name())
-            .toList();
-    victims = cluster.storage().stream().filter(node -> names.contains(node.name())).toList();
+    victims = holdersOf(3);
   }
 
   @Test
@@ -207,6 +208,81 @@ final class RebuildTest {
     loseDisks(victims.subList(1, 3));
 
     assertThatThrownBy(() -> await(newRebuild()::plan)).hasMessageContaining("may not be lost");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void disksCanBeLostAgainBeforeTheNextCheckpoint(int shift, boolean archivesBetween) {
+    isLost = (_, message) -> message instanceof ShardOrder;
+    run("UNWIND range(40, 69) AS id CREATE (:A {id: id, u: id})");
+    link(7);
+    run("MATCH (a:A) WHERE a.id % 9 = 0 DETACH DELETE a");
+    loseDisks(victims);
+    isLost =
+        (from, message) ->
+            message instanceof PinnedManifests.Request
+                || (!archivesBetween && message instanceof ShardOrder && !from.equals("operator"));
+    rebuild();
+    Set<Object> rebuilt = edges();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    loseDisks(holdersOf(3 + shift));
+    rebuild();
+
+    assertThat(edges()).containsAnyElementsOf(rebuilt);
+    if (archivesBetween || shift == 0) {
+      assertThat(edges()).isEqualTo(rebuilt);
+    }
+  }
+
+  @Test
+  void verticesDoNotComeBackUnderAnotherKey() {
+    run("CREATE CONSTRAINT k FOR (b:B) REQUIRE b.id IS KEY");
+    run("MATCH (a:A) CREATE (b:B {id: a.id, number: 100 - a.id})-[:F]->(a), (b)-[:F]->(b)");
+    run("MATCH (b:B) MATCH (c:B {id: b.id + 1}) CREATE (b)-[:F]->(c)");
+    run("MATCH (a:A) SET a:Second");
+    simulation.runFor(Duration.ofSeconds(5));
+    isLost = (_, message) -> message instanceof ShardOrder;
+    run("MATCH (b:B) DETACH DELETE b");
+    run("MATCH (a:A) REMOVE a:Second");
+    run("DROP CONSTRAINT k");
+    run("CREATE CONSTRAINT k FOR (b:B) REQUIRE b.number IS KEY");
+    run("CREATE CONSTRAINT FOR (s:Second) REQUIRE s.code IS KEY");
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+
+    rebuild();
+
+    assertThat(run("MATCH (b:B) RETURN b.number")).isEmpty();
+    assertThat(run("MATCH ()-[f:F]->() RETURN count(f)")).containsExactly(0L);
+    assertThat(run("MATCH (a:A) RETURN sum(COUNT { (a)<-[:F]-() })")).containsExactly(0L);
+    assertThat(rows("MATCH (a:A) RETURN labels(a)")).containsExactly(List.of("A"));
+  }
+
+  @Test
+  void whatARestoreHasStagedStaysForTheHistory() {
+    String staged =
+        new BucketLayout(observer.image().clusterId(), 0).stagingPrefix(3, "a") + ".seg";
+    simulation.await(blobs().put(staged, ByteBuffer.allocate(1), Priority.BACKGROUND), LIMIT);
+    loseDisks(victims);
+
+    rebuild();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.bucket().names()).contains(staged);
+  }
+
+  private void rebuild() {
+    Rebuild rebuild = newRebuild();
+    apply(rebuild, await(rebuild::plan).orElseThrow());
+  }
+
+  private List<Machine> holdersOf(int partition) {
+    List<String> names =
+        observer.image().placement(partition).inSync().stream()
+            .map(copy -> observer.image().node(copy.node()).name())
+            .toList();
+    return cluster.storage().stream().filter(node -> names.contains(node.name())).toList();
   }
 
   private static Set<Object> mix(

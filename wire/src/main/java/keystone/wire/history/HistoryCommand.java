@@ -5,6 +5,7 @@ import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 
 /**
  * A change of the {@link HistoryState}. Repeating one does no harm, and its sender looks at the
@@ -145,14 +146,19 @@ public sealed interface HistoryCommand {
    *
    * @param formerUniques the constraints of the version that the copies go back to, whose entries
    *     they may hold
+   * @param archived that version, after which their spills hold all that was done to them. At the
+   *     first level it is 0
    */
-  record Reinstate(List<RebuiltCopy.Taken> copies, List<Unique> formerUniques)
+  record Reinstate(List<RebuiltCopy.Taken> copies, List<Unique> formerUniques, long archived)
       implements HistoryCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(12);
       out.writeList(copies, RebuiltCopy.Taken::write);
       out.writeList(formerUniques, Unique::write);
+      if (out.has(Level.SECOND)) {
+        out.writeVarLong(archived);
+      }
     }
   }
 
@@ -171,7 +177,11 @@ public sealed interface HistoryCommand {
       case 9 -> new Release();
       case 10 -> new Pass();
       case 11 -> new OutdateWrites();
-      case 12 -> new Reinstate(in.readList(RebuiltCopy.Taken::read), in.readList(Unique::read));
+      case 12 ->
+          new Reinstate(
+              in.readList(RebuiltCopy.Taken::read),
+              in.readList(Unique::read),
+              in.has(Level.SECOND) ? in.readVarLong() : 0);
       case 13 -> new InheritMore(in.readList(ByteReader::readLong));
       default -> throw new FormatException("unknown history command: " + kind);
     };
