@@ -66,11 +66,15 @@ abstract class ImportFixture {
     try {
       return parts == 1 ? load(Share.WHOLE) : loadInParts();
     } finally {
-      vertices.clear();
-      edges.clear();
+      forgetFlags();
       assertThat(cluster.fenced).isFalse();
       assertThat(cluster.enlisted).isEmpty();
     }
+  }
+
+  void forgetFlags() {
+    vertices.clear();
+    edges.clear();
   }
 
   /** Starts one process's part in the import of the files named so far. */

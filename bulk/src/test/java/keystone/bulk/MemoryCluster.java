@@ -80,6 +80,9 @@ public final class MemoryCluster implements ImportTarget {
   private long nextId = 1;
   private long version = 1;
 
+  /** An import learns of that when it raises its fence. */
+  volatile boolean bucketTaken;
+
   @Override
   public int partitionCount() {
     return PARTITIONS;
@@ -97,7 +100,8 @@ public final class MemoryCluster implements ImportTarget {
 
   @Override
   public String objectPrefix(long uploader, int partition) {
-    return "import/" + uploader + "/" + partition + "-";
+    boolean knowsOfTakeover = bucketTaken && Thread.currentThread().equals(fencer);
+    return "import/" + uploader + "/" + partition + (knowsOfTakeover ? "-1-" : "-");
   }
 
   @Override

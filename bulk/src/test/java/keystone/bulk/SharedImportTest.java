@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -93,6 +94,37 @@ class SharedImportTest extends ImporterTest {
     CompletableFuture<?> second = start(new Share("job", 1, 2));
     assertThatThrownBy(first::join).hasMessageContaining("were given different flags");
     assertThatThrownBy(second::join).hasMessageContaining("were given different flags");
+    assertThat(cluster.graph()).isEmpty();
+  }
+
+  @Test
+  void partsThatListFilesOfOneSizeInDifferentOrdersLoadNothing() throws IOException {
+    List<String> files = new ArrayList<>();
+    for (int n = 0; n < 8; n++) {
+      files.add(file(n + ".csv", "from,to,n\n1,1," + n + "\n"));
+    }
+    String vertices = file("a.csv", "id\n1\n");
+    List<CompletableFuture<?>> both = new ArrayList<>();
+    for (List<String> order : List.of(files, files.reversed())) {
+      nodes("A=" + vertices);
+      edges("T:A:A=" + String.join(",", order));
+      both.add(start(new Share("job", both.size(), 2)));
+      forgetFlags();
+    }
+    for (CompletableFuture<?> part : both) {
+      assertThatThrownBy(part::join).hasMessageContaining("in their order");
+    }
+    assertThat(cluster.graph()).isEmpty();
+  }
+
+  @Test
+  void allPartsEndIfTheBucketIsTakenOverWhileTheyRead() throws IOException {
+    cluster.bucketTaken = true;
+    nodes("A=" + file("a.csv", "id\n1\n"));
+    CompletableFuture<?> first = start(new Share("job", 0, 2));
+    CompletableFuture<?> second = start(new Share("job", 1, 2));
+    assertThatThrownBy(() -> first.get(1, TimeUnit.MINUTES)).hasMessageContaining("take-bucket");
+    assertThatThrownBy(second::join).hasMessageContaining("part 1");
     assertThat(cluster.graph()).isEmpty();
   }
 

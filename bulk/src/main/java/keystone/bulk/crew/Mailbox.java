@@ -24,11 +24,13 @@ final class Mailbox {
 
   private final BlobStore blobs;
   private final ImportTarget target;
+  private final String firstPrefix;
   private final Queue<String> posted = new ConcurrentLinkedQueue<>();
 
   Mailbox(BlobStore blobs, ImportTarget target) {
     this.blobs = blobs;
     this.target = target;
+    firstPrefix = target.objectPrefix(0, 0);
   }
 
   ImportTarget target() {
@@ -77,6 +79,11 @@ final class Mailbox {
 
   /** The partition only chooses who deletes what is left behind. */
   private String name(long sender, String subject) {
+    // The others may still go by the old names, and would wait for ever.
+    if (!target.objectPrefix(0, 0).equals(firstPrefix)) {
+      throw new BulkException(
+          "'admin take-bucket' was run during the import. Run the import again.");
+    }
     int sweeper = Math.floorMod(subject.hashCode(), target.partitionCount());
     return target.objectPrefix(sender, sweeper) + subject;
   }

@@ -76,7 +76,7 @@ public final class Importer {
   private ImportSummary run() throws IOException {
     crew.requireSame(
         Fingerprint.of(request, mapping),
-        "were given different flags, or files that differ in their sizes or headers");
+        "were given different flags, or files that differ in their order or contents");
     mapping.followStoredTypes(target, crew);
     mapping.choices().forEach(progress::note);
     FileScan<Layout.Vertices> vertexScan =

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import keystone.bulk.ImportRequest;
+import keystone.bulk.table.InputFile;
 
 /**
  * A digest that two processes share if they read the same files, wherever kept, in the same way.
@@ -29,6 +30,7 @@ public final class Fingerprint {
   }
 
   private static String describe(Layout file) {
-    return file.cells().file().estimatedBytes() + " " + file.cells().file().header();
+    InputFile input = file.cells().file();
+    return input.estimatedBytes() + " " + input.header() + " " + input.sampledChecksum();
   }
 }

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class InputFile {
   /** About how much larger than a compressed file its rows are. It only sizes the spill. */
   private static final int EXPANSION = 8;
+
+  private static final int SAMPLES = 4;
+  private static final int SAMPLE_BYTES = 64 << 10;
 
   private final Path path;
   private final ReadOptions options;
@@ -88,6 +92,24 @@ public final class InputFile {
 
   public long checksum() {
     return checksumOf(path);
+  }
+
+  /**
+   * Tells files of one size apart without reading them through: by both ends, and a little between.
+   */
+  public long sampledChecksum() {
+    CRC32C crc = new CRC32C();
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      byte[] sample = new byte[(int) Math.min(SAMPLE_BYTES, file.length())];
+      for (int at = 0; at < SAMPLES; at++) {
+        file.seek((file.length() - sample.length) * at / (SAMPLES - 1));
+        file.readFully(sample);
+        crc.update(sample);
+      }
+    } catch (IOException e) {
+      throw unreadable(path, e);
+    }
+    return crc.getValue();
   }
 
   /** Reads a whole file, for its CRC-32C. */
