@@ -11,7 +11,7 @@ A rebuild takes some partitions' rows back in time, and kept facts about those r
 | 16 of 520 valid constraints were dropped | Each needs two places while it is built again, and the limit was checked where an entry label is chosen | The limit is on declaring. Before `admin finalize` the old members would still drop them, so the command asks for that first |
 | A restore to an earlier time failed with 404 | The new manifest named imports' objects, but not those that a restore had staged | It names both |
 | After a second loss the command refused for good | The rebuild left a gap in the archive, which only its own checkpoint closed, and that needs every partition | There is no gap. See below |
-| Locators kept values that they had gathered from the lost rows (a lead; not seen on real processes) | Only the filters of outliers were dropped | Both are |
+| Locators kept values that they had gathered from the lost rows (a lead, since seen in a simulated cluster) | Only the filters of outliers were dropped | Both are |
 
 **No gap.** The first three designs all gave a later rebuild a new kind of base: a description written before the partitions open, an object
 that bridges the gap, or a comparison of the whole graph. The first could be restored with constraints whose entries did not fit the rows, the
