@@ -11,6 +11,27 @@ public final class Strings {
     return text.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE);
   }
 
+  /**
+   * For comparing any text with keywords. {@link String#toLowerCase} takes quadratic time in some
+   * other letters, such as a sigma.
+   */
+  public static String lowerAscii(String text) {
+    return shifted(text, 'A', 'a');
+  }
+
+  public static String upperAscii(String text) {
+    return shifted(text, 'a', 'A');
+  }
+
+  private static String shifted(String text, char from, char to) {
+    char[] chars = text.toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      int letter = chars[i] - from;
+      chars[i] = letter >= 0 && letter <= 'z' - 'a' ? (char) (to + letter) : chars[i];
+    }
+    return new String(chars);
+  }
+
   /** Its start, of at most so many UTF-16 units, with no character cut in half. */
   public static String cut(CharSequence text, int maxChars) {
     return text.subSequence(0, boundaryAt(text, maxChars)).toString();

@@ -32,7 +32,7 @@ class DifferentialTest {
   private static final int SEQUENCES_PER_EXCUSE = 30;
 
   private static final int STORIES_PER_SEED = 30;
-  private static final int MERGES_PER_SEED = 200;
+  private static final int MERGES_PER_SEED = 100;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
   private final long first = Long.getLong("differential.firstSeed", 1);

@@ -70,7 +70,8 @@ public final class Conversions {
     try {
       return switch (value) {
         case Number number -> number.doubleValue();
-        case String text -> Double.valueOf(decimal(text));
+        case String text ->
+            Double.valueOf(text.length() <= MAX_NUMBER_CHARS ? decimal(text) : text);
         default -> null;
       };
     } catch (NumberFormatException _) {

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import keystone.model.GqlStatus;
 import keystone.model.value.IntegerRange;
 import keystone.model.value.ValueLimits;
+import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** Builds lists, within {@link ValueLimits}. */
@@ -47,6 +48,9 @@ final class Lists {
         Growth.of((long) Integer.BYTES * ValueLimits.listSize(list.size()), environment)) {
       List<@Nullable Object> mapped = new ArrayList<>(list.size());
       for (Object element : list) {
+        if (Values.isLarge(element)) {
+          environment.checkpoint();
+        }
         Object converted = element == null ? null : function.apply(element);
         growth.add(converted instanceof String ? Growth.ENTRY_BYTES : Growth.ELEMENT_BYTES);
         mapped.add(converted);

@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keystone.model.Strings;
 import keystone.model.value.ValueTooLarge;
 import org.apache.commons.codec.language.DoubleMetaphone;
 import org.apache.commons.codec.language.Soundex;
@@ -17,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions of {@code apoc.text} that tell how alike two names are, or how one sounds. */
 final class NameMatching {
-  /** The libraries cannot pause, so these keep a call to some tens of milliseconds. */
+  /** Most of the libraries cannot pause, so this keeps a call to some tens of milliseconds. */
   private static final int MAX_CHARS = 1 << 20;
+
+  /** Only the start of a language tag decides about letter case. */
+  private static final int LANGUAGE_CHARS = 16;
 
   private static final long MAX_PAIRS_OF_CHARS = 1L << 24;
 
@@ -38,15 +42,14 @@ final class NameMatching {
       case TEXT_PHONETIC -> encoded(one, Soundex.US_ENGLISH::soundex);
       case TEXT_DOUBLE_METAPHONE -> encoded(one, new DoubleMetaphone()::doubleMetaphone);
       case TEXT_SORENSEN_DICE_SIMILARITY ->
-          sorensenDice(
-              one, name(call, 1), Locale.forLanguageTag(call.optional(2, String.class, "en")));
+          sorensenDice(upperWords(one, call), upperWords(name(call, 1), call));
       case TEXT_HAMMING_DISTANCE -> {
         if (one.length() != name(call, 1).length()) {
           throw call.failure("the texts must have the same length");
         }
         yield (long) new HammingDistance().apply(one, name(call, 1));
       }
-      default -> byEdits(call.function, one, name(call, 1));
+      default -> byEdits(call, one, name(call, 1));
     };
   }
 
@@ -58,18 +61,19 @@ final class NameMatching {
     return call.text(index);
   }
 
-  private static Object byEdits(ScalarFunction function, String one, String other) {
+  private static Object byEdits(Apoc call, String one, String other) {
     if ((long) one.length() * other.length() > MAX_PAIRS_OF_CHARS) {
       throw new ValueTooLarge(
           "The lengths of two texts that are compared may multiply to at most "
               + MAX_PAIRS_OF_CHARS);
     }
-    if (function == ScalarFunction.TEXT_JARO_WINKLER_DISTANCE) {
-      return new JaroWinklerDistance().apply(one, other);
+    Pace pace = new Pace(call.environment);
+    if (call.function == ScalarFunction.TEXT_JARO_WINKLER_DISTANCE) {
+      return new JaroWinklerDistance().apply(pace.of(one), pace.of(other));
     }
-    long edits = LevenshteinDistance.getDefaultInstance().apply(one, other);
+    long edits = LevenshteinDistance.getDefaultInstance().apply(pace.of(one), pace.of(other));
     int longest = Math.max(one.length(), other.length());
-    return switch (function) {
+    return switch (call.function) {
       case TEXT_LEVENSHTEIN_SIMILARITY ->
           (Object) (longest == 0 ? 1.0 : (double) (longest - edits) / longest);
       case TEXT_FUZZY_MATCH -> edits <= (one.length() < 3 ? 0 : one.length() < 5 ? 1 : 2);
@@ -94,10 +98,18 @@ final class NameMatching {
         .collect(Collectors.joining());
   }
 
+  private static List<String> upperWords(String text, Apoc call) {
+    Locale language =
+        Locale.forLanguageTag(Strings.cut(call.optional(2, String.class, "en"), LANGUAGE_CHARS));
+    try (Texts texts = new Texts(call.environment)) {
+      return SPACE
+          .splitAsStream(texts.changeCase(text, part -> part.toUpperCase(language)))
+          .toList();
+    }
+  }
+
   /** The share of their words' pairs of letters that both have. */
-  private static double sorensenDice(String one, String other, Locale language) {
-    List<String> words = SPACE.splitAsStream(one.toUpperCase(language)).toList();
-    List<String> otherWords = SPACE.splitAsStream(other.toUpperCase(language)).toList();
+  private static double sorensenDice(List<String> words, List<String> otherWords) {
     if (words.equals(otherWords)) {
       return 1;
     }

@@ -1,11 +1,11 @@
 package keystone.cypher.function;
 
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.value.Crs;
 import keystone.model.value.Point;
 import keystone.model.value.ValueType;
@@ -22,7 +22,7 @@ public final class Points {
       if (entry.getValue() == null) {
         return null;
       }
-      fields.put(((String) entry.getKey()).toLowerCase(Locale.ROOT), entry.getValue());
+      fields.put(Strings.lowerAscii((String) entry.getKey()), entry.getValue());
     }
     boolean cartesian = fields.containsKey("x") && fields.containsKey("y");
     Number x = field(fields, cartesian ? "x" : "longitude", Number.class);
@@ -63,7 +63,7 @@ public final class Points {
   static Object component(Point point, String name) {
     Crs crs = point.crs();
     Object value =
-        switch (name.toLowerCase(Locale.ROOT)) {
+        switch (Strings.lowerAscii(name)) {
           case "x" -> (Object) point.x();
           case "y" -> (Object) point.y();
           case "z" -> crs.hasZ() ? point.z() : null;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import keystone.model.Strings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,7 +219,7 @@ public enum ScalarFunction {
 
   /** The function of that name, in any letter case, or null. */
   public static @Nullable ScalarFunction named(String name) {
-    String lower = name.toLowerCase(Locale.ROOT);
+    String lower = Strings.lowerAscii(name);
     return BY_NAME.containsKey(lower) ? BY_NAME.get(lower) : BY_OTHER_NAME.get(lower);
   }
 

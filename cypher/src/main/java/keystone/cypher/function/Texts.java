@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions on strings. Lengths and positions count code points. */
 final class Texts implements AutoCloseable {
-  /** Comparisons of characters between checkpoints: well under a millisecond. */
-  private static final int STEPS_PER_CHECKPOINT = 1 << 16;
-
   private static final int CASE_PIECE_CHARS = 256;
 
   /** A character in a builder that grows by doubling. */
@@ -18,12 +15,13 @@ final class Texts implements AutoCloseable {
 
   private final Environment environment;
   private final Growth growth;
-  private long steps;
+  private final Pace pace;
 
   /** For one call of a function whose work can grow faster than its text. */
   Texts(Environment environment) {
     this.environment = environment;
     this.growth = new Growth(environment);
+    this.pace = new Pace(environment);
   }
 
   @Override
@@ -65,7 +63,7 @@ final class Texts implements AutoCloseable {
   }
 
   private boolean isTrimmed(int codePoint, @Nullable String characters) {
-    spend(characters == null ? 1 : characters.length());
+    pace.spend(characters == null ? 1 : characters.length());
     return characters == null
         ? Character.isWhitespace(codePoint)
         : characters.indexOf(codePoint) >= 0;
@@ -121,7 +119,7 @@ final class Texts implements AutoCloseable {
       if (!(candidate instanceof String delimiter)) {
         throw Errors.argumentType("split()", "String", candidate);
       }
-      spend(1L + delimiter.length());
+      pace.spend(1L + delimiter.length());
       if (text.startsWith(delimiter, at)) {
         return delimiter;
       }
@@ -132,10 +130,10 @@ final class Texts implements AutoCloseable {
   /** Like {@link String#indexOf(String, int)}, a stretch of the text at a time. */
   int indexOf(String text, String part, int from) {
     ValueLimits.checkSearch(text.length(), part.length());
-    int starts = 1 + STEPS_PER_CHECKPOINT / (1 + part.length());
+    int starts = 1 + Pace.STEPS_PER_CHECKPOINT / (1 + part.length());
     for (int at = from; at + part.length() <= text.length(); at += starts) {
       int found = text.indexOf(part, at, Math.min(text.length(), at + starts - 1 + part.length()));
-      spend((found < 0 ? starts : found - at + 1L) * part.length());
+      pace.spend((found < 0 ? starts : found - at + 1L) * part.length());
       if (found >= 0) {
         return found;
       }
@@ -170,13 +168,5 @@ final class Texts implements AutoCloseable {
     return Character.isWhitespace(text.charAt(at))
         || (pieceChars >= 2 * CASE_PIECE_CHARS
             && !Character.isSurrogatePair(text.charAt(at - 1), text.charAt(at)));
-  }
-
-  private void spend(long more) {
-    steps += more;
-    if (steps >= STEPS_PER_CHECKPOINT) {
-      steps = 0;
-      environment.checkpoint();
-    }
   }
 }

@@ -2,7 +2,6 @@ package keystone.cypher.parse;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Assignment;
@@ -13,6 +12,7 @@ import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
 import keystone.cypher.function.ScalarFunction;
+import keystone.model.Strings;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CallClauseContext;
 
@@ -35,7 +35,7 @@ final class ApocWrites {
 
   /** Null if the name is not one of theirs. */
   @Nullable Clause convert(String name) {
-    return switch (name.toLowerCase(Locale.ROOT)) {
+    return switch (Strings.lowerAscii(name)) {
       case "apoc.merge.node" -> subquery("node", mergeNode(arguments(2, 4)));
       case "apoc.merge.relationship" -> subquery("rel", mergeRelationship(arguments(5, 6)));
       case "apoc.create.addlabels" -> subquery("node", addLabels(arguments(2, 2)));

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Expression;
+import keystone.model.Strings;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -82,7 +83,7 @@ final class PrivilegeConverter {
                       .map(user -> written(user, user.parameter()))
                       .toList();
       case SymbolicAliasNameOrParameterContext database -> {
-        if (!DATABASES.contains(written(database, database.parameter()).toLowerCase(Locale.ROOT))) {
+        if (!DATABASES.contains(Strings.lowerAscii(written(database, database.parameter())))) {
           throw conversion.invalid(
               database, "A cluster holds one graph, named neo4j. Write that, or *");
         }

@@ -3,7 +3,6 @@ package keystone.cypher.parse;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import keystone.cypher.Mode;
@@ -88,7 +87,7 @@ public final class StatementParser {
       TokenStream tokens, Set<Optimisation> disabled, Positions positions) {
     Mode mode = Mode.RUN;
     while (true) {
-      switch (tokens.LT(1).getText().toUpperCase(Locale.ROOT)) {
+      switch (Strings.upperAscii(tokens.LT(1).getText())) {
         case "EXPLAIN" -> mode = Mode.EXPLAIN;
         case "PROFILE" -> mode = mode == Mode.EXPLAIN ? mode : Mode.PROFILE;
         case "CYPHER" -> {

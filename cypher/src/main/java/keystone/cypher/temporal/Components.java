@@ -8,11 +8,11 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
 import java.time.temporal.Temporal;
 import java.time.temporal.TemporalField;
-import java.util.Locale;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.ValueType;
 
@@ -43,7 +43,7 @@ public final class Components {
   private Components() {}
 
   public static Object of(Temporal value, String key) {
-    String name = key.toLowerCase(Locale.ROOT);
+    String name = Strings.lowerAscii(key);
     try {
       TemporalField field = FIELDS.get(name);
       if (field != null) {
@@ -65,7 +65,7 @@ public final class Components {
     long months = value.months();
     long seconds = value.seconds();
     long nanos = value.nanos();
-    return switch (key.toLowerCase(Locale.ROOT)) {
+    return switch (Strings.lowerAscii(key)) {
       case "years" -> months / 12;
       case "quarters" -> months / 3;
       case "months" -> months;

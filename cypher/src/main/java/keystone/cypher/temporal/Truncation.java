@@ -10,9 +10,9 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.time.temporal.Temporal;
-import java.util.Locale;
 import java.util.Map;
 import keystone.model.GqlStatus;
+import keystone.model.Strings;
 
 /** {@code date.truncate(unit, value, fields)} and its kin. */
 public final class Truncation {
@@ -30,7 +30,7 @@ public final class Truncation {
   /** Clears everything below the unit, and then sets the fields. A zone replaces the value's. */
   public static Temporal truncate(
       InstantType type, String unitName, Temporal value, Map<?, ?> map, Instant now) {
-    String unit = unitName.toLowerCase(Locale.ROOT);
+    String unit = Strings.lowerAscii(unitName);
     Parts parts = Parts.of(value);
     Fields fields = new Fields(map);
     ChronoUnit timeUnit = TIME_UNITS.get(unit);

@@ -67,7 +67,7 @@ public final class Analyzers {
   private static final int MAX_WORD_CHARS = 8192;
 
   private static final Map<String, Supplier<Analyzer>> MAKERS = new TreeMap<>();
-  private static final Map<String, Finished> MADE = new ConcurrentHashMap<>();
+  private static final Map<String, Analyzer> MADE = new ConcurrentHashMap<>();
 
   static {
     MAKERS.put(DEFAULT, StandardAnalyzer::new);
@@ -125,12 +125,16 @@ public final class Analyzers {
 
   /** Refuses an unknown name. */
   public static Analyzer named(String name) {
+    return MADE.computeIfAbsent(name, Analyzers::unshared);
+  }
+
+  /** The same, for a caller that closes it. */
+  public static Analyzer unshared(String name) {
     if (!MAKERS.containsKey(name)) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT, "There is no full-text analyzer of that name. There are " + names());
     }
-    return MADE.computeIfAbsent(
-        name, _ -> new Finished(requireNonNull(MAKERS.get(name)).get(), name.equals(FOLDING)));
+    return new Finished(requireNonNull(MAKERS.get(name)).get(), name.equals(FOLDING));
   }
 
   public static List<String> stopWordsOf(String name) {

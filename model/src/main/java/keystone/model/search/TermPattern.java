@@ -16,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class TermPattern implements TermSet {
   private static final int DEAD = -1;
 
+  /** With more, the table is left out, so that a pattern's size goes by that of its message. */
+  private static final int MOST_CELLS_PER_TRANSITION = 16;
+
   private final Automaton automaton;
   private final boolean readsBytes;
-  private final CharacterRunAutomaton table;
+  private final @Nullable CharacterRunAutomaton table;
 
   /**
    * Takes an automaton without dead states.
@@ -28,7 +31,15 @@ public final class TermPattern implements TermSet {
   public TermPattern(Automaton automaton, boolean readsBytes) {
     this.automaton = automaton;
     this.readsBytes = readsBytes;
-    table = new CharacterRunAutomaton(automaton);
+    long cells = (long) automaton.getNumStates() * automaton.getStartPoints().length;
+    table =
+        cells <= (long) MOST_CELLS_PER_TRANSITION * automaton.getNumTransitions()
+            ? new CharacterRunAutomaton(automaton)
+            : null;
+  }
+
+  public long sizeBytes() {
+    return automaton.ramBytesUsed() + (table == null ? 0 : table.ramBytesUsed());
   }
 
   @Override
@@ -65,7 +76,7 @@ public final class TermPattern implements TermSet {
           symbol = symbol << 6 | (term[at++] & 0x3F);
         }
       }
-      state = table.step(state, symbol);
+      state = table == null ? automaton.step(state, symbol) : table.step(state, symbol);
       if (state == DEAD) {
         return at;
       }
@@ -73,7 +84,7 @@ public final class TermPattern implements TermSet {
         states[at] = state;
       }
     }
-    return table.isAccept(state) ? MATCH : length + 1;
+    return automaton.isAccept(state) ? MATCH : length + 1;
   }
 
   /** Every term between the two starts with what they share, and then a byte between theirs. */

@@ -14,7 +14,11 @@ public final class Words implements TermScheme {
   private final Analyzer analyzer;
 
   public Words(String analyzer) {
-    this.analyzer = Analyzers.named(analyzer);
+    this(Analyzers.named(analyzer));
+  }
+
+  public Words(Analyzer analyzer) {
+    this.analyzer = analyzer;
   }
 
   /** A value's strings. A stored list has items of one type. */

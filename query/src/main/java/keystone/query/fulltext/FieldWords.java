@@ -3,6 +3,7 @@ package keystone.query.fulltext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import keystone.cypher.function.Pace;
 import keystone.model.search.TermSet;
 import keystone.query.execution.Execution;
 import org.apache.lucene.search.CollectionStatistics;
@@ -27,6 +28,11 @@ final class FieldWords {
   private final IntArrayList starts = IntArrayList.of(0);
   private int documentsWithWords;
   private long distinctBytes;
+  private final Pace pace;
+
+  FieldWords(Pace pace) {
+    this.pace = pace;
+  }
 
   /** Takes a word's number, and how often a document has it. */
   interface WordScore {
@@ -88,6 +94,7 @@ final class FieldWords {
 
   /** The sum over a document's distinct words of the scores that are not NaN, or NaN if none is. */
   float sum(int document, WordScore score) {
+    pace.spend(1L + starts.getInt(document + 1) - starts.getInt(document));
     double sum = Double.NaN;
     for (int at = starts.getInt(document), end = starts.getInt(document + 1), next;
         at < end;

@@ -4,24 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.cypher.function.Pace;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Index;
-import keystone.model.search.Analyzers;
 import keystone.model.search.TermQuery;
 import keystone.model.search.TermScheme;
 import keystone.model.search.TermSet;
+import keystone.model.search.Words;
 import keystone.model.value.Values;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
+import org.apache.lucene.analysis.Analyzer;
 
 /**
  * One query of a full-text index. Its hits and their scores depend only on the data that the user
@@ -38,11 +42,14 @@ public final class FullTextSearch {
   private final List<String> fields;
   private final ParsedQuery query;
   private final List<TermQuery.Has> sought;
+  private final Analyzer ofIndex;
   private final TermScheme words;
+  private final Pace pace;
   private final List<FieldWords> wordsByField;
   private final List<Corpus.Document> documents = new ArrayList<>();
   private final Set<Object> elements = new HashSet<>();
   private final Memory.Reservation memory;
+  private long wordBytes;
 
   /** A vertex or an edge that matches. */
   public record Hit(Object element, float score) {}
@@ -55,11 +62,13 @@ public final class FullTextSearch {
         index.properties().stream()
             .map(execution.graph().draftCatalog().properties()::name)
             .toList();
-    query = new ParsedQuery(text, fields, analyzer, execution::checkpoint);
+    query = new ParsedQuery(text, fields, analyzer, execution);
+    pace = new Pace(execution);
     sought = query.terms.leaves().toList();
-    wordsByField = Stream.generate(FieldWords::new).limit(fields.size()).toList();
+    wordsByField = Stream.generate(() -> new FieldWords(pace)).limit(fields.size()).toList();
     memory = execution.reserve();
-    words = index.type().terms();
+    ofIndex = new PacedAnalyzer(index.type().analyzer(), this::checkpoint);
+    words = new Words(ofIndex);
   }
 
   public static KeystoneException failure(String reason) {
@@ -67,8 +76,14 @@ public final class FullTextSearch {
         ErrorCode.PROCEDURE_CALL_FAILED, "The full-text query failed. " + reason);
   }
 
-  /** So many of the hits, best first. */
+  /** So many of the hits, best first. Call it once. */
   public List<Hit> best(long most) {
+    try (ofIndex) {
+      return search(most);
+    }
+  }
+
+  private List<Hit> search(long most) {
     List<Corpus.Sample> samples = new ArrayList<>();
     List<Runnable> reads = new ArrayList<>();
     for (Corpus corpus : Corpus.allOf(execution, index)) {
@@ -80,13 +95,7 @@ public final class FullTextSearch {
     samples.forEach(
         sample -> sample.documents().forEach(document -> add(document, TermQuery.all())));
     Scoring.Score score =
-        new Scoring(
-                execution,
-                query,
-                Analyzers.named(index.type().analyzer()),
-                documents,
-                wordsByField,
-                populationBy(samples))
+        new Scoring(execution, query, ofIndex, documents, wordsByField, populationBy(samples))
             .of(query.query, 1);
     PriorityQueue<Hit> queue = new PriorityQueue<>(BEST_FIRST);
     for (int document = 0; document < documents.size(); document++) {
@@ -112,8 +121,7 @@ public final class FullTextSearch {
    * they must not count towards any score.
    */
   private void add(Corpus.Document document, TermQuery needed) {
-    List<TermQuery.Has> found = new ArrayList<>(2);
-    long beforeBytes = wordBytes();
+    Set<TermQuery.Has> found = Collections.newSetFromMap(new IdentityHashMap<>(2));
     for (int at = 0; at < fields.size(); at++) {
       int field = at;
       if (document.has(field)) {
@@ -121,10 +129,9 @@ public final class FullTextSearch {
             requireNonNull(document.values().get(field)),
             (term, length) -> {
               wordsByField.get(field).add(term, length);
+              pace.spend((long) length * sought.size());
               for (TermQuery.Has leaf : sought) {
-                if (leaf.field() == field
-                    && leaf.terms().match(term, length) == TermSet.MATCH
-                    && !found.contains(leaf)) {
+                if (leaf.field() == field && leaf.terms().match(term, length) == TermSet.MATCH) {
                   found.add(leaf);
                 }
               }
@@ -136,7 +143,7 @@ public final class FullTextSearch {
             && IntStream.range(0, fields.size()).anyMatch(document::has)
             && elements.add(document.element());
     wordsByField.forEach(field -> field.endDocument(kept));
-    memory.grow(wordBytes() - beforeBytes);
+    chargeWords();
     if (kept) {
       documents.add(document);
       memory.grow(
@@ -144,12 +151,18 @@ public final class FullTextSearch {
     }
   }
 
-  private long wordBytes() {
+  private void checkpoint() {
+    chargeWords();
+    execution.checkpoint();
+  }
+
+  private void chargeWords() {
     long bytes = 0;
     for (FieldWords field : wordsByField) {
       bytes += field.memoryBytes();
     }
-    return bytes;
+    memory.grow(bytes - wordBytes);
+    wordBytes = bytes;
   }
 
   /** About how many elements have each field. Zero if the samples hold them all. */

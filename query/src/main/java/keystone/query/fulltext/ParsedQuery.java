@@ -2,9 +2,11 @@ package keystone.query.fulltext;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import keystone.cypher.function.Environment;
 import keystone.model.KeystoneException;
 import keystone.model.search.TermPattern;
 import keystone.model.search.TermQuery;
@@ -36,17 +38,18 @@ final class ParsedQuery {
   final TermQuery terms;
 
   private final List<String> fields;
-  private final Runnable checkpoint;
+  private final Environment environment;
+  private final IdentityHashMap<Automaton, TermQuery> patterns = new IdentityHashMap<>();
 
   /** The parser repeats a word for each field, and those repeats share one automaton. */
   private final Map<String, TermSet> fuzzy = new HashMap<>();
 
   /** Refuses what is no query, or is past {@link BoundedQueryParser its limits}. */
-  ParsedQuery(String text, List<String> fields, String analyzer, Runnable checkpoint) {
+  ParsedQuery(String text, List<String> fields, String analyzer, Environment environment) {
     this.fields = fields;
-    this.checkpoint = checkpoint;
+    this.environment = environment;
     try {
-      query = new BoundedQueryParser(fields, analyzer, checkpoint).parse(text);
+      query = new BoundedQueryParser(fields, analyzer, environment).parse(text);
       terms = termsOf(query);
     } catch (ParseException | IllegalArgumentException e) {
       throw FullTextSearch.failure(String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
@@ -71,16 +74,9 @@ final class ParsedQuery {
       case PrefixQuery prefix ->
           in(prefix.getField(), new TermSet.Prefix(bytesOf(prefix.getPrefix())));
       case FuzzyQuery near -> in(near.getField(), wordsNear(near.getTerm(), near.getMaxEdits()));
-      case AutomatonQuery pattern -> {
-        checkpoint.run();
-        Automaton words =
-            Operations.removeDeadStates(
-                Operations.determinize(
-                    pattern.getAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-        yield words.getNumStates() == 0
-            ? TermQuery.none()
-            : in(pattern.getField(), new TermPattern(words, pattern.isAutomatonBinary()));
-      }
+      case AutomatonQuery range ->
+          fitting(range.getField(), range.getAutomaton(), range.isAutomatonBinary());
+      case PatternQuery pattern -> fitting(pattern.field, pattern.words, false);
       case MatchNoDocsQuery _ -> TermQuery.none();
       case MatchAllDocsQuery _ -> TermQuery.all();
       default ->
@@ -122,16 +118,36 @@ final class ParsedQuery {
       case BooleanQuery clauses ->
           clauses.clauses().stream().mapToInt(clause -> rankOf(clause.query())).max().orElse(0);
       case FuzzyQuery near -> near.getMaxEdits() - near.getTerm().bytes().length;
-      case AutomatonQuery _ -> 0;
+      case AutomatonQuery _, PatternQuery _ -> 0;
       default -> Integer.MIN_VALUE;
     };
   }
 
   private TermSet wordsNear(Term word, int edits) {
-    checkpoint.run();
+    environment.checkpoint();
     return fuzzy.computeIfAbsent(
         edits + word.text(),
-        _ -> new TermPattern(new LevenshteinAutomata(word.text(), true).toAutomaton(edits), false));
+        _ -> charged(new LevenshteinAutomata(word.text(), true).toAutomaton(edits), false));
+  }
+
+  private TermQuery fitting(String field, Automaton given, boolean readsBytes) {
+    environment.checkpoint();
+    return patterns.computeIfAbsent(
+        given,
+        _ -> {
+          Automaton words =
+              Operations.removeDeadStates(
+                  Operations.determinize(given, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+          return words.getNumStates() == 0
+              ? TermQuery.none()
+              : in(field, charged(words, readsBytes));
+        });
+  }
+
+  private TermPattern charged(Automaton words, boolean readsBytes) {
+    TermPattern pattern = new TermPattern(words, readsBytes);
+    environment.charge(pattern.sizeBytes());
+    return pattern;
   }
 
   private TermQuery exactly(Term term) {

@@ -14,16 +14,13 @@ import keystone.model.search.TermSet;
 import keystone.model.search.Words;
 import keystone.query.execution.Execution;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.index.memory.MemoryIndex;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.similarities.RawTFSimilarity;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Matches and scores a query's documents as Lucene would, without building an index of them, which
@@ -38,6 +35,9 @@ record Scoring(
     List<Corpus.Document> documents,
     List<FieldWords> fields,
     long[] population) {
+  private static final int FOUND_WORD_BYTES = 24;
+  private static final int SCORER_BYTES = 1200;
+
   /** Gives a document's score, or NaN if it does not match. */
   interface Score {
     float of(int document);
@@ -65,6 +65,7 @@ record Scoring(
     }
     FieldWords words = fields.get(field);
     int[] found = words.among(sought, execution);
+    execution.charge((long) FOUND_WORD_BYTES * found.length);
     if (query instanceof FuzzyQuery || sought instanceof TermSet.Exact) {
       return ofWords(query, field, found, boost);
     }
@@ -73,22 +74,21 @@ record Scoring(
         boost + words.sum(document, (word, _) -> fitting.contains(word) ? 0 : Float.NaN);
   }
 
-  /**
-   * Words near a fuzzy one all count as being as common as the commonest, so no misspelling wins.
-   */
   private Score ofWords(Query query, int field, int[] found, float boost) {
     FieldWords words = fields.get(field);
-    int commonest = IntStream.of(found).map(words::documentsWith).max().orElse(0);
-    Map<Float, SimScorer> byLikeness = new HashMap<>();
+    Map<List<Number>, SimScorer> alike = new HashMap<>();
     Int2ObjectMap<SimScorer> scorers = new Int2ObjectOpenHashMap<>();
     for (int word : found) {
       float likeness =
           query instanceof FuzzyQuery near ? parsed.likeness(near, words.word(word)) : 1;
+      int frequency = words.documentsWith(word);
       scorers.put(
           word,
-          byLikeness.computeIfAbsent(
-              likeness, _ -> words.scorer(boost * likeness, population[field], commonest)));
+          alike.computeIfAbsent(
+              List.of(likeness, frequency),
+              _ -> words.scorer(boost * likeness, population[field], frequency)));
     }
+    execution.charge((long) SCORER_BYTES * alike.size());
     return document ->
         words.sum(
             document,
@@ -116,18 +116,16 @@ record Scoring(
     return document -> {
       boolean hasAll =
           words.sum(document, (word, _) -> needed.contains(word) ? 1 : 0) == needed.size();
-      float count = hasAll ? occurrences(phrase, documents.get(document).values().get(field)) : 0;
+      float count =
+          hasAll
+              ? Phrases.occurrences(
+                  phrase,
+                  Words.textsOf(documents.get(document).values().get(field)),
+                  analyzer,
+                  execution)
+              : 0;
       return count > 0 ? scorer.score(count, words.normOf(document)) : Float.NaN;
     };
-  }
-
-  /** One whose words have moved counts as a fraction. */
-  private float occurrences(PhraseQuery phrase, @Nullable Object value) {
-    MemoryIndex one = new MemoryIndex();
-    one.setSimilarity(new RawTFSimilarity());
-    Words.textsOf(value).forEach(text -> one.addField(phrase.getField(), (String) text, analyzer));
-    execution.checkpoint();
-    return one.search(phrase);
   }
 
   private Score ofClauses(BooleanQuery query, float boost) {

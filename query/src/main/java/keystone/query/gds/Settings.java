@@ -1,5 +1,6 @@
 package keystone.query.gds;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -16,10 +17,14 @@ public final class Settings {
   private static final List<String> WITHOUT_EFFECT =
       List.of("concurrency", "readConcurrency", "writeConcurrency", "jobId", "logProgress", "sudo");
 
+  /** Of settings, and of the labels, types or properties that a projection names. */
+  private static final int MAX_NAMES = 1024;
+
   private final Map<String, @Nullable Object> unread = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, Object> used = new TreeMap<>();
 
   public Settings(Map<?, ?> given) {
+    requireFew(given.size());
     given.forEach((name, value) -> unread.put((String) name, value));
     WITHOUT_EFFECT.forEach(unread::remove);
   }
@@ -78,10 +83,17 @@ public final class Settings {
   /** A name, a list of names or a map from names to their settings, as such a map. */
   static Map<String, Settings> byName(@Nullable Object given, String shorthand) {
     Map<String, Settings> all = new TreeMap<>();
-    switch (given) {
-      case String name -> all.put(name, new Settings(Map.of()));
-      case List<?> names -> names.forEach(name -> all.putAll(byName(name, shorthand)));
-      case Map<?, ?> map ->
+    List<@Nullable Object> items = new ArrayList<>(Collections.singletonList(given));
+    for (int at = 0, names = 0; at < items.size(); at++) {
+      switch (items.get(at)) {
+        case String name -> all.put(name, new Settings(Map.of()));
+        case List<?> more -> {
+          requireFew(items.size() - 1 + more.size());
+          items.addAll(at + 1, more);
+        }
+        case Map<?, ?> map -> {
+          names += map.size();
+          requireFew(names);
           map.forEach((name, own) ->
               all.put(
                   (String) name,
@@ -89,9 +101,17 @@ public final class Settings {
                       own instanceof Map<?, ?> full
                           ? full
                           : Collections.singletonMap(shorthand, own))));
-      case null, default -> throw failure("A projection takes a name, a list or a map");
+        }
+        case null, default -> throw failure("A projection takes a name, a list or a map");
+      }
     }
     return all;
+  }
+
+  private static void requireFew(int names) {
+    if (names > MAX_NAMES) {
+      throw failure("A projection or a map of settings may have at most " + MAX_NAMES + " names");
+    }
   }
 
   public static KeystoneException failure(String message) {

@@ -2,24 +2,25 @@ package keystone.query.gds;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import keystone.cypher.function.Operators;
+import keystone.cypher.function.Pace;
 import keystone.model.VertexId;
 import keystone.query.execution.Execution;
 
 /** The labels, types and weights of a projected graph that one run of an algorithm uses. */
 public final class Subgraph {
-  private static final int STEPS_BETWEEN_CHECKPOINTS = 1 << 16;
 
   private final Execution execution;
   private final ProjectedGraph graph;
   private final BitSet members = new BitSet();
   private final List<ProjectedGraph.Edges> types;
   private final String weight;
-  private int steps;
+  private final Pace pace;
 
   /** Takes an edge, whose weight is 1 unless one was asked for. */
   interface EdgeVisitor {
@@ -29,6 +30,7 @@ public final class Subgraph {
   public Subgraph(Execution execution, ProjectedGraph graph, Settings settings) {
     this.execution = execution;
     this.graph = graph;
+    pace = new Pace(execution);
     chosen(graph.labels(), "nodeLabels", settings).forEach(members::or);
     types = chosen(graph.types(), "relationshipTypes", settings);
     weight = settings.text("relationshipWeightProperty", "");
@@ -38,13 +40,15 @@ public final class Subgraph {
     }
   }
 
-  private static <T> List<T> chosen(Map<String, T> projected, String setting, Settings settings) {
-    List<?> names = Operators.asList(settings.value(setting, List.of("*")));
-    if (!names.contains("*")
-        && !Set.copyOf(projected.keySet())
-            .containsAll(names.stream().map(String::valueOf).toList())) {
-      throw Settings.failure(
-          "The setting `%s` must name some of %s".formatted(setting, projected.keySet()));
+  private <T> List<T> chosen(Map<String, T> projected, String setting, Settings settings) {
+    Set<String> names = new HashSet<>();
+    for (Object given : Operators.asList(settings.value(setting, List.of("*")))) {
+      if (!(given instanceof String name && (name.equals("*") || projected.containsKey(name)))) {
+        throw Settings.failure(
+            "The setting `%s` must name some of %s".formatted(setting, projected.keySet()));
+      }
+      names.add(name);
+      pace.spend(name.length());
     }
     return projected.entrySet().stream()
         .filter(each -> names.contains("*") || names.contains(each.getKey()))
@@ -101,9 +105,7 @@ public final class Subgraph {
 
   /** Call it in a long loop, so that the statement takes turns, and can be stopped. */
   void step() {
-    if (++steps % STEPS_BETWEEN_CHECKPOINTS == 0) {
-      execution.checkpoint();
-    }
+    pace.spend(1);
   }
 
   /** Counts memory until the call ends. */

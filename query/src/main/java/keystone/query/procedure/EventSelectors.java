@@ -2,6 +2,7 @@ package keystone.query.procedure;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import keystone.cypher.function.Environment;
+import keystone.cypher.function.Pace;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
@@ -21,10 +24,12 @@ import keystone.query.graph.ChangeEvent.OfElement;
 import keystone.query.graph.ChangeEvent.OfNode;
 import keystone.query.graph.ChangeEvent.OfRelationship;
 import keystone.query.graph.ChangeEvent.State;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Neo4j's selectors of change events. An event must pass every field of any one of them. */
 final class EventSelectors {
+  private static final int SELECTOR_BYTES = 128;
   private static final List<String> OF_TRANSACTIONS =
       List.of("select", "executingUser", "authenticatedUser", "txMetadata");
   private static final List<String> OF_ENDS = List.of("select", "elementId", "key", "labels");
@@ -42,12 +47,22 @@ final class EventSelectors {
   private EventSelectors() {}
 
   /** With none, it passes the events that Neo4j has: those of vertices and edges. */
-  static Predicate<ChangeEvent> anyOf(List<?> selectors) {
+  static Predicate<ChangeEvent> anyOf(List<?> selectors, Environment environment) {
     if (selectors.isEmpty()) {
       return of(Map.of("select", "e"));
     }
-    List<Predicate<ChangeEvent>> all =
-        selectors.stream().map(each -> of(map("a selector", each))).toList();
+    Pace pace = new Pace(environment);
+    List<Predicate<ChangeEvent>> all = new ArrayList<>();
+    for (Object given : selectors) {
+      environment.checkpoint();
+      long sizeBytes = SELECTOR_BYTES + Footprint.of(given);
+      environment.charge(sizeBytes);
+      Predicate<ChangeEvent> selector = of(map("a selector", given));
+      all.add(event -> {
+        pace.spend(sizeBytes);
+        return selector.test(event);
+      });
+    }
     return event -> all.stream().anyMatch(selector -> selector.test(event));
   }
 

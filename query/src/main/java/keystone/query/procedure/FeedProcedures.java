@@ -2,7 +2,6 @@ package keystone.query.procedure;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Gatherer;
@@ -11,6 +10,7 @@ import keystone.cypher.ast.Procedure.Access;
 import keystone.model.DatabaseName;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
 import keystone.query.graph.ChangeEvent;
@@ -76,7 +76,7 @@ final class FeedProcedures {
             .orElseThrow(() ->
                 new KeystoneException(
                     ErrorCode.ARGUMENT, OPTION + " must be one of " + List.of(Feed.Mode.values())));
-    String database = call.name(0).toLowerCase(Locale.ROOT);
+    String database = Strings.lowerAscii(call.name(0));
     if (DatabaseName.exists(database) || !Boolean.TRUE.equals(call.argument(3))) {
       DatabaseName.require(database);
       call.management().feed().setMode(mode);
@@ -85,7 +85,8 @@ final class FeedProcedures {
 
   private static Stream<ChangeEvent> selected(Call call, ChangeFeed.Shard shard) {
     Predicate<ChangeEvent> selectors =
-        EventSelectors.anyOf(call.argument(1) instanceof List<?> given ? given : List.of());
+        EventSelectors.anyOf(
+            call.argument(1) instanceof List<?> given ? given : List.of(), call.execution());
     ChangeFeed feed = call.management().feed();
     String from =
         call.argument(0) instanceof String given && !given.isEmpty() ? given : feed.current();

@@ -1,6 +1,7 @@
 package keystone.query.procedure;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -54,6 +55,7 @@ final class GraphSample {
   private final Map<?, ?> options;
   private final Limit edgeLimit;
   private final BitSet carriers = new BitSet();
+  private final Map<List<String>, Boolean> wantedByName = new HashMap<>();
   private final Set<VertexId> seen = new HashSet<>();
 
   /**
@@ -93,6 +95,16 @@ final class GraphSample {
   }
 
   private boolean isWanted(String kind, String name) {
+    Boolean known = wantedByName.get(List.of(kind, name));
+    if (known == null) {
+      execution.checkpoint();
+      known = passesOptions(kind, name);
+      wantedByName.put(List.of(kind, name), known);
+    }
+    return known;
+  }
+
+  private boolean passesOptions(String kind, String name) {
     return !(options.get("exclude" + kind) instanceof List<?> excluded && excluded.contains(name))
         && (!(options.get("include" + kind) instanceof List<?> included)
             || included.isEmpty()

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import keystone.cypher.ast.BinaryOperator;
@@ -16,6 +15,7 @@ import keystone.cypher.function.Conversions;
 import keystone.cypher.function.Operators;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.value.PropertyValues;
 import keystone.model.value.ValueType;
 import keystone.query.batch.Columns;
@@ -97,7 +97,7 @@ record MergeRules(Map<?, ?> config, Execution execution) {
   }
 
   private static Rule ruleNamed(@Nullable Object name) {
-    return switch (String.valueOf(name).toLowerCase(Locale.ROOT)) {
+    return switch (Strings.lowerAscii(String.valueOf(name))) {
       case "discard" -> Rule.DISCARD;
       case "overwrite", "override" -> Rule.OVERWRITE;
       case "combine" -> Rule.COMBINE;

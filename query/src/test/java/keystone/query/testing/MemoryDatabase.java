@@ -31,6 +31,7 @@ public final class MemoryDatabase {
   long memoryBytes = 1L << 30;
   long mostCheckpoints = Long.MAX_VALUE;
 
+  Runnable atCheckpoint = () -> {};
   Duration elapsed = Duration.ZERO;
   IntConsumer beforeBatch = _ -> {};
 
@@ -50,6 +51,10 @@ public final class MemoryDatabase {
   /** Makes a transaction time out at this checkpoint. */
   public void limitCheckpoints(long most) {
     mostCheckpoints = most;
+  }
+
+  public void atEachCheckpoint(Runnable event) {
+    atCheckpoint = event;
   }
 
   /** Moves the clock of the transactions that begin from now on. */

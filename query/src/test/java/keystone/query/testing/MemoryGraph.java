@@ -186,6 +186,7 @@ public final class MemoryGraph implements Graph, Management {
 
   @Override
   public void checkpoint() {
+    database.atCheckpoint.run();
     if (++checkpoints > database.mostCheckpoints) {
       throw new KeystoneException(ErrorCode.TIMED_OUT, "The statement took too long");
     }

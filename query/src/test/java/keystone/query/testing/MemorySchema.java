@@ -40,20 +40,20 @@ final class MemorySchema {
 
   boolean change(SchemaCommand command) {
     if (command instanceof SchemaCommand.CreateIndex index) {
-      // Only plans use it, and its names must be known.
+      // No read uses it.
+      createTokens(
+          index.onEdges() ? List.of() : index.labelsOrTypes(),
+          index.onEdges() ? index.labelsOrTypes() : List.of(),
+          index.properties());
       int owner =
           (index.onEdges() ? catalog.types() : catalog.labels())
               .token(index.labelsOrTypes().getFirst());
       List<Integer> properties =
           index.properties().stream().map(catalog.properties()::token).toList();
+      String name = Objects.requireNonNullElse(index.name(), "index" + indexes.size());
       indexes.add(
-          new Index(
-              indexes.size() + 1,
-              "index" + indexes.size(),
-              index.onEdges(),
-              owner,
-              properties,
-              100));
+          Index.unbuilt(indexes.size() + 1, name, index.type(), index.onEdges(), owner, properties)
+              .withProgress(100));
       publish();
       return true;
     }
