@@ -1,6 +1,8 @@
 package keystone.cypher.aggregate;
 
+import java.util.Comparator;
 import keystone.cypher.function.Signature;
+import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that turn a group of rows into one value. */
@@ -39,12 +41,17 @@ public enum AggregateFunction {
 
   /** The state for one group, with nothing in it yet. */
   public Aggregator newAggregator() {
+    return newAggregator(Comparator.naturalOrder());
+  }
+
+  /** The same, with another order of vertices. */
+  public Aggregator newAggregator(Comparator<VertexId> vertices) {
     return switch (this) {
       case COUNT -> new Count();
       case SUM -> new Sum();
       case AVG -> new Average();
-      case MIN -> new Extreme(-1);
-      case MAX -> new Extreme(1);
+      case MIN -> new Extreme(-1, vertices);
+      case MAX -> new Extreme(1, vertices);
       case COLLECT -> new Collect();
       case STDEV -> new Deviation(1);
       case STDEV_P -> new Deviation(0);

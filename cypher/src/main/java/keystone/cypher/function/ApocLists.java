@@ -80,7 +80,7 @@ final class ApocLists {
 
   private int order(@Nullable Object one, @Nullable Object other) {
     call.environment.checkpoint();
-    return Values.order(one, other);
+    return Values.order(one, other, call.environment.vertexOrder());
   }
 
   private @Nullable Object keyOf(@Nullable Object value) {

@@ -1,6 +1,7 @@
 package keystone.cypher.function;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
@@ -37,6 +38,13 @@ public interface Environment {
 
   /** A vertex's {@code id()}. Throws if the statement has had the same one for another vertex. */
   long idOf(VertexId vertex);
+
+  /**
+   * The order of vertices for this user, which does not tell of the keys that are hidden from it.
+   */
+  default Comparator<VertexId> vertexOrder() {
+    return Comparator.naturalOrder();
+  }
 
   default String elementIdOf(VertexId vertex) {
     return ElementIds.of(vertex);

@@ -46,10 +46,11 @@ public final class Operators {
       case XOR -> not(Values.equal(truth(left), truth(right)));
       case EQUAL -> Values.equal(left, right);
       case NOT_EQUAL -> not(Values.equal(left, right));
-      case LESS -> Values.less(left, right);
-      case LESS_OR_EQUAL -> Values.lessOrEqual(left, right);
-      case GREATER -> Values.less(/* left= */ right, /* right= */ left);
-      case GREATER_OR_EQUAL -> Values.lessOrEqual(/* left= */ right, /* right= */ left);
+      case LESS -> Values.less(left, right, environment.vertexOrder());
+      case LESS_OR_EQUAL -> Values.lessOrEqual(left, right, environment.vertexOrder());
+      case GREATER -> Values.less(/* left= */ right, /* right= */ left, environment.vertexOrder());
+      case GREATER_OR_EQUAL ->
+          Values.lessOrEqual(/* left= */ right, /* right= */ left, environment.vertexOrder());
       case STARTS_WITH, ENDS_WITH, CONTAINS, MATCHES ->
           left instanceof String text && right instanceof String part
               ? testText(operator, text, part, environment)

@@ -8,6 +8,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import keystone.model.VertexId;
@@ -18,14 +19,18 @@ final class Ordering {
   private Ordering() {}
 
   static int compare(@Nullable Object left, @Nullable Object right) {
+    return compare(left, right, Comparator.naturalOrder());
+  }
+
+  static int compare(@Nullable Object left, @Nullable Object right, Comparator<VertexId> vertices) {
     if (left instanceof Number a && right instanceof Number b) {
       return numbers(a, b);
     }
     if (left instanceof byte[] a && right instanceof List<?> b) {
-      return lists(ByteLists.listOf(a), b);
+      return lists(ByteLists.listOf(a), b, vertices);
     }
     if (left instanceof List<?> a && right instanceof byte[] b) {
-      return lists(a, ByteLists.listOf(b));
+      return lists(a, ByteLists.listOf(b), vertices);
     }
     int byType = ValueType.of(left).compareTo(ValueType.of(right));
     if (byType != 0 || left == null || right == null) {
@@ -34,11 +39,11 @@ final class Ordering {
     return switch (left) {
       case String a -> strings(a, (String) right);
       case Boolean a -> a.compareTo((Boolean) right);
-      case VertexId a -> a.compareTo((VertexId) right);
+      case VertexId a -> vertices.compare(a, (VertexId) right);
       case EdgeValue a -> Long.compare(a.id(), ((EdgeValue) right).id());
-      case List<?> a -> lists(a, (List<?>) right);
-      case Map<?, ?> a -> maps(a, (Map<?, ?>) right);
-      case PathValue a -> lists(a.elements(), ((PathValue) right).elements());
+      case List<?> a -> lists(a, (List<?>) right, vertices);
+      case Map<?, ?> a -> maps(a, (Map<?, ?>) right, vertices);
+      case PathValue a -> lists(a.elements(), ((PathValue) right).elements(), vertices);
       case ZonedDateTime a -> zoned(a, (ZonedDateTime) right);
       case LocalDateTime a -> a.compareTo((LocalDateTime) right);
       case LocalDate a -> a.compareTo((LocalDate) right);
@@ -95,9 +100,9 @@ final class Ordering {
     return sign != 0 ? sign : left.getZone().getId().compareTo(right.getZone().getId());
   }
 
-  private static int lists(List<?> left, List<?> right) {
+  private static int lists(List<?> left, List<?> right, Comparator<VertexId> vertices) {
     for (int i = 0; i < Math.min(left.size(), right.size()); i++) {
-      int sign = compare(left.get(i), right.get(i));
+      int sign = compare(left.get(i), right.get(i), vertices);
       if (sign != 0) {
         return sign;
       }
@@ -105,12 +110,12 @@ final class Ordering {
     return Integer.compare(left.size(), right.size());
   }
 
-  private static int maps(Map<?, ?> left, Map<?, ?> right) {
+  private static int maps(Map<?, ?> left, Map<?, ?> right, Comparator<VertexId> vertices) {
     if (left.size() != right.size()) {
       return Integer.compare(left.size(), right.size());
     }
-    int byKeys = lists(sortedKeys(left), sortedKeys(right));
-    return byKeys != 0 ? byKeys : lists(valuesByKey(left), valuesByKey(right));
+    int byKeys = lists(sortedKeys(left), sortedKeys(right), vertices);
+    return byKeys != 0 ? byKeys : lists(valuesByKey(left), valuesByKey(right), vertices);
   }
 
   static List<?> valuesByKey(Map<?, ?> map) {

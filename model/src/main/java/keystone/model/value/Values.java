@@ -2,6 +2,7 @@ package keystone.model.value;
 
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import keystone.model.VertexId;
@@ -35,26 +36,44 @@ public final class Values {
 
   /** {@code left < right}. */
   public static @Nullable Boolean less(@Nullable Object left, @Nullable Object right) {
+    return less(left, right, Comparator.naturalOrder());
+  }
+
+  public static @Nullable Boolean less(
+      @Nullable Object left, @Nullable Object right, Comparator<VertexId> vertices) {
     if (left instanceof Number a && right instanceof Number b) {
       return !isNaN(b) && Ordering.numbers(a, b) < 0;
     }
     Integer sign =
-        left instanceof CypherDuration || left instanceof Point ? null : compare(left, right);
+        left instanceof CypherDuration || left instanceof Point
+            ? null
+            : compare(left, right, vertices);
     return sign == null ? null : (Boolean) (sign < 0);
   }
 
   /** {@code left <= right}. */
   public static @Nullable Boolean lessOrEqual(@Nullable Object left, @Nullable Object right) {
+    return lessOrEqual(left, right, Comparator.naturalOrder());
+  }
+
+  public static @Nullable Boolean lessOrEqual(
+      @Nullable Object left, @Nullable Object right, Comparator<VertexId> vertices) {
     if (left instanceof Number a && right instanceof Number b) {
       return !isNaN(b) && Ordering.numbers(a, b) <= 0;
     }
-    Integer sign = compare(left, right);
+    Integer sign = compare(left, right, vertices);
     return sign == null ? null : (Boolean) (sign <= 0);
   }
 
   /** ORDER BY's total order: by {@link ValueType}, then by value, with NaN and then null last. */
   public static int order(@Nullable Object left, @Nullable Object right) {
     return Ordering.compare(left, right);
+  }
+
+  /** The same, with another order of vertices. */
+  public static int order(
+      @Nullable Object left, @Nullable Object right, Comparator<VertexId> vertices) {
+    return Ordering.compare(left, right, vertices);
   }
 
   /**
@@ -93,28 +112,32 @@ public final class Values {
   }
 
   /** The sign of {@code left - right}, or null if neither is known to be less, or both equal. */
-  private static @Nullable Integer compare(@Nullable Object left, @Nullable Object right) {
+  private static @Nullable Integer compare(
+      @Nullable Object left, @Nullable Object right, Comparator<VertexId> vertices) {
     if (left == null || right == null) {
       return null;
     }
     return switch (left) {
       case Number a when right instanceof Number b ->
           isNaN(a) || isNaN(b) ? null : (Integer) Ordering.numbers(a, b);
-      case List<?> a when right instanceof List<?> b -> compareLists(a, b);
-      case byte[] a when right instanceof List<?> b -> compareLists(ByteLists.listOf(a), b);
-      case List<?> a when right instanceof byte[] b -> compareLists(a, ByteLists.listOf(b));
+      case List<?> a when right instanceof List<?> b -> compareLists(a, b, vertices);
+      case byte[] a when right instanceof List<?> b ->
+          compareLists(ByteLists.listOf(a), b, vertices);
+      case List<?> a when right instanceof byte[] b ->
+          compareLists(a, ByteLists.listOf(b), vertices);
       case Map<?, ?> a when right instanceof Map<?, ?> b ->
           a.keySet().equals(b.keySet())
-              ? compareLists(Ordering.valuesByKey(a), Ordering.valuesByKey(b))
-              : (Integer) order(a, b);
+              ? compareLists(Ordering.valuesByKey(a), Ordering.valuesByKey(b), vertices)
+              : (Integer) order(a, b, vertices);
       case CypherDuration _, Point _ -> left.equals(right) ? 0 : null;
-      default -> ValueType.of(left) == ValueType.of(right) ? order(left, right) : null;
+      default -> ValueType.of(left) == ValueType.of(right) ? order(left, right, vertices) : null;
     };
   }
 
-  private static @Nullable Integer compareLists(List<?> left, List<?> right) {
+  private static @Nullable Integer compareLists(
+      List<?> left, List<?> right, Comparator<VertexId> vertices) {
     for (int i = 0; i < Math.min(left.size(), right.size()); i++) {
-      Integer sign = compare(left.get(i), right.get(i));
+      Integer sign = compare(left.get(i), right.get(i), vertices);
       if (sign == null || sign != 0) {
         return sign;
       }

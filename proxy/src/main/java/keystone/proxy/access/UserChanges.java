@@ -5,13 +5,13 @@ import static keystone.proxy.access.Settings.text;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.access.Action;
 import keystone.model.access.Role;
 import keystone.model.catalog.User;
@@ -259,8 +259,8 @@ public final class UserChanges implements Users {
   private static Stream<String> fixedRole(@Nullable Object value) {
     return switch (value) {
       case null -> Stream.empty();
-      case String name when Role.FIXED.contains(name.toLowerCase(Locale.ROOT)) ->
-          Stream.of(name.toLowerCase(Locale.ROOT));
+      case String name when Role.FIXED.contains(Strings.lowerAscii(name)) ->
+          Stream.of(Strings.lowerAscii(name));
       default ->
           throw invalid(
               "A role is read, write or admin, or null for none of them. GRANT ROLE gives any other");

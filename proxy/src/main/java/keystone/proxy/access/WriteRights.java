@@ -11,6 +11,7 @@ import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.EdgeValue;
 import keystone.query.graph.WriteGuard;
@@ -75,6 +76,28 @@ public final class WriteRights implements WriteGuard {
     if (!isFree(vertex, PropertyMap.EMPTY)
         && !allows(present ? Action.SET_LABEL : Action.REMOVE_LABEL, carrierOf(vertex), label)) {
       throw Rights.forbidden((present ? "set" : "remove") + " the label '" + label + "'");
+    }
+  }
+
+  /** The label's constraints would tell of the properties that they cover. */
+  @Override
+  public void gaining(VertexId vertex, List<String> labels, String label) {
+    if (clearance.principal().readsAll && clearance.audited == null) {
+      return;
+    }
+    Catalog now = catalog.get();
+    Element element = Element.vertex(carrierOf(vertex), labels);
+    for (Unique unique : now.uniques()) {
+      if (!unique.isDropped() && !unique.type().onEdges() && unique.subject(now).equals(label)) {
+        if (!unique.properties().stream()
+            .allMatch(each -> rights().allows(Action.READ, element, now.properties().name(each)))) {
+          throw Rights.forbidden(
+              "set the label '"
+                  + label
+                  + "', whose constraints cover a property that is hidden from it");
+        }
+        clearance.noteRead(Target.NODE, vertex.label(), unique.properties()::contains, now);
+      }
     }
   }
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedEvents {
   private final FeedAccess access;
   private final Function<Catalog, Visibility> visibility;
-  private final Predicate<String> showsMetadataOf;
+  private final Predicate<Author> showsMetadataOf;
   private final FeedRecords records;
   private final Map<FeedKey, PropertyMap> ends = new HashMap<>();
   private Cursor cursor;
@@ -40,7 +40,7 @@ public final class FeedEvents {
   private FeedEvents(
       FeedAccess access,
       Function<Catalog, Visibility> visibility,
-      Predicate<String> showsMetadataOf,
+      Predicate<Author> showsMetadataOf,
       String from,
       ChangeFeed.Shard shard) {
     this.access = access;
@@ -73,7 +73,7 @@ public final class FeedEvents {
       ChangeFeed.Shard shard,
       FeedAccess access,
       Function<Catalog, Visibility> visibility,
-      Predicate<String> showsMetadataOf) {
+      Predicate<Author> showsMetadataOf) {
     FeedEvents events = new FeedEvents(access, visibility, showsMetadataOf, from, shard);
     return Stream.iterate(events.next(), Optional::isPresent, _ -> events.next())
         .map(Optional::orElseThrow)

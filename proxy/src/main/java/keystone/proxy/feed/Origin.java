@@ -27,14 +27,17 @@ import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.proxy.packstream.PackStreamReader;
 import keystone.proxy.packstream.PackStreamWriter;
+import keystone.runtime.ActiveLevel;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction tells the change feed of itself (D1). Every partition that it writes stores a
- * copy, as the fields in order, so that each shard has one. The metadata is in PackStream.
+ * copy, as the fields in order, so that each shard has one. The metadata is in PackStream. From
+ * {@link Level#SECOND} on, the user's id follows them.
  *
  * @param commitMillis the proxy's time as the prepares left
  * @param keys the key property of each label that it writes, since a label can get another later
@@ -73,7 +76,7 @@ public record Origin(
                 loop.epochMillis(),
                 keysOf(shares.values(), catalog),
                 fences.isEmpty() ? null : scopeOf(fences))
-            .encode();
+            .encode(loop.level());
     SortedMap<Integer, List<Change>> captured = new TreeMap<>(shares);
     captured.replaceAll((_, share) -> {
       if (share.stream().allMatch(Origin::isInternal)) {
@@ -89,22 +92,28 @@ public record Origin(
 
   static Origin decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new Origin(
-        in.readEnum(Feed.Mode.values()),
-        new Author(
-            in.readString(),
-            in.readString(),
-            in.readString(),
-            new PackStreamReader(Unpooled.wrappedBuffer(in.readBytes())).readMap()),
-        in.readLong(),
-        in.readLong(),
-        in.readList(from -> Map.entry(from.readVarInt(), from.readVarInt())).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-        in.readOptional(WriteScope::read));
+    Origin origin =
+        new Origin(
+            in.readEnum(Feed.Mode.values()),
+            new Author(
+                in.readString(),
+                in.readString(),
+                in.readString(),
+                new PackStreamReader(Unpooled.wrappedBuffer(in.readBytes())).readMap()),
+            in.readLong(),
+            in.readLong(),
+            in.readList(from -> Map.entry(from.readVarInt(), from.readVarInt())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+            in.readOptional(WriteScope::read));
+    return in.remaining() == 0 ? origin : origin.withUserId(in.readString());
+  }
+
+  private Origin withUserId(String id) {
+    return new Origin(mode, author.withUserId(id), startMillis, commitMillis, keys, imported);
   }
 
   /** As Neo4j lays it out. */
-  Map<String, @Nullable Object> metadata(TransactionId id, Predicate<String> showsMetadataOf) {
+  Map<String, @Nullable Object> metadata(TransactionId id, Predicate<Author> showsMetadataOf) {
     Map<String, @Nullable Object> map = new LinkedHashMap<>();
     map.put("executingUser", author.user());
     map.put("authenticatedUser", author.authenticatedUser());
@@ -116,11 +125,11 @@ public record Origin(
     map.put("connectionServer", null);
     map.put("txStartTime", Instant.ofEpochMilli(startMillis).atZone(ZoneOffset.UTC));
     map.put("txCommitTime", Instant.ofEpochMilli(commitMillis).atZone(ZoneOffset.UTC));
-    map.put("txMetadata", showsMetadataOf.test(author.user()) ? author.metadata() : Map.of());
+    map.put("txMetadata", showsMetadataOf.test(author) ? author.metadata() : Map.of());
     return map;
   }
 
-  private byte[] encode() {
+  private byte[] encode(ActiveLevel level) {
     ByteBuf metadata = Unpooled.buffer(Long.BYTES);
     new PackStreamWriter(metadata).writeValue(author.metadata());
     if (metadata.readableBytes() > MAX_METADATA_BYTES) {
@@ -144,6 +153,9 @@ public record Origin(
           to.writeVarInt(key.getValue());
         });
     out.writeOptional(imported, WriteScope::write);
+    if (level.has(Level.SECOND)) {
+      out.writeString(author.userId());
+    }
     return out.toArray();
   }
 

@@ -24,6 +24,15 @@ public record ClientContext(
     LastingEffects effects)
     implements Caller {
   @Override
+  public Author author() {
+    return author.withUserId(userId());
+  }
+
+  String userId() {
+    return identity.idIn(services.directory().latestCatalog());
+  }
+
+  @Override
   public Clearance clearance() {
     return rights.clearance();
   }

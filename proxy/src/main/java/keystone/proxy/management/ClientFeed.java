@@ -1,12 +1,20 @@
 package keystone.proxy.management;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.access.Action;
 import keystone.model.catalog.Feed;
+import keystone.proxy.access.Identity;
+import keystone.proxy.access.UserSet;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.feed.Author;
 import keystone.proxy.feed.FeedAccess;
 import keystone.proxy.feed.FeedEvents;
 import keystone.query.graph.ChangeEvent;
@@ -51,11 +59,27 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
       meter.excuseStep();
     }
     return FeedEvents.after(
-        cursor,
-        shard,
-        access(),
-        client.caller().clearance()::visibility,
-        client.usersShown()::contains);
+        cursor, shard, access(), client.caller().clearance()::visibility, authorsShown());
+  }
+
+  /** Each is judged by its name of today. One who was dropped is not whoever has the name now. */
+  private Predicate<Author> authorsShown() {
+    UserSet shown = client.usersShown();
+    Map<String, String> names = new HashMap<>();
+    names.put(client.caller().userId(), client.caller().identity().user());
+    client
+        .services()
+        .directory()
+        .latestCatalog()
+        .users()
+        .forEach(user -> names.put(Identity.idOf(user), user.name()));
+    Set<String> taken = new HashSet<>(names.values());
+    return author -> {
+      String name = names.get(author.userId());
+      boolean replaced =
+          name == null && !author.userId().isEmpty() && taken.contains(author.user());
+      return shown.contains(name == null ? author.user() : name) && (!replaced || shown.others());
+    };
   }
 
   private FeedAccess access() {

@@ -1,6 +1,7 @@
 package keystone.query.execution;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -348,6 +349,13 @@ public final class Execution implements Environment, AutoCloseable {
     return showsKey(vertex.label())
         ? ElementIds.id(vertex, catalog().idSecret())
         : ElementIds.hashedId(vertex, catalog().idSecret());
+  }
+
+  @Override
+  public Comparator<VertexId> vertexOrder() {
+    return graph.visibility().hidesAnything()
+        ? new HiddenKeyOrder(graph.visibility(), catalog().idSecret())
+        : Comparator.naturalOrder();
   }
 
   /** A key is in its vertex's id, so it is the one value that a read cannot leave out. */

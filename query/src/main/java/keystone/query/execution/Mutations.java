@@ -228,6 +228,9 @@ public final class Mutations {
 
       if (entities.labels(vertex).contains(label) != present) {
         LabelMarks.requireNoKey(label, execution.catalog());
+        if (present) {
+          guard.gaining(vertex, entities.labels(vertex), label);
+        }
         patch =
             patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
       }

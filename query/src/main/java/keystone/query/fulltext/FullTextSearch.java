@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import keystone.cypher.function.Pace;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.VertexId;
 import keystone.model.catalog.Index;
 import keystone.model.search.TermQuery;
 import keystone.model.search.TermScheme;
@@ -34,8 +35,6 @@ import org.apache.lucene.analysis.Analyzer;
 public final class FullTextSearch {
   private static final int HIT_BYTES = 32;
   private static final int DOCUMENT_BYTES = 96;
-  private static final Comparator<Hit> BEST_FIRST =
-      Comparator.comparingDouble(Hit::score).reversed().thenComparing(Hit::element, Values::order);
 
   private final Execution execution;
   private final Index index;
@@ -97,7 +96,12 @@ public final class FullTextSearch {
     Scoring.Score score =
         new Scoring(execution, query, ofIndex, documents, wordsByField, populationBy(samples))
             .of(query.query, 1);
-    PriorityQueue<Hit> queue = new PriorityQueue<>(BEST_FIRST);
+    Comparator<VertexId> vertices = execution.vertexOrder();
+    PriorityQueue<Hit> queue =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(Hit::score)
+                .reversed()
+                .thenComparing(Hit::element, (a, b) -> Values.order(a, b, vertices)));
     for (int document = 0; document < documents.size(); document++) {
       execution.checkpointAt(document);
       documents.get(document).values().forEach(execution::checkpointIfLarge);

@@ -23,6 +23,9 @@ public interface WriteGuard {
 
   default void relabelling(VertexId vertex, String label, boolean present) {}
 
+  /** Comes as well before a vertex with these labels gets one that it lacks. */
+  default void gaining(VertexId vertex, List<String> labels, String label) {}
+
   default void deleting(VertexId vertex, Function<VertexId, List<String>> labels) {}
 
   default void deleting(EdgeValue edge) {}

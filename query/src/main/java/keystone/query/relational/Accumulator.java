@@ -1,9 +1,11 @@
 package keystone.query.relational;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Objects;
 import keystone.cypher.aggregate.AggregateFunction;
 import keystone.cypher.aggregate.Aggregator;
+import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
@@ -86,7 +88,7 @@ final class Accumulator {
     ColumnBuilder results = new ColumnBuilder(groupCount);
     for (int group = 0; group < groupCount; group++) {
 
-      results.add(aggregator(group).result());
+      results.add(aggregator(group, Comparator.naturalOrder()).result());
     }
     return results.build();
   }
@@ -132,7 +134,7 @@ final class Accumulator {
     }
     Object value = Objects.requireNonNull(arguments[0].value(row));
     execution.checkpointIfLarge(value);
-    Aggregator aggregator = aggregator(group);
+    Aggregator aggregator = aggregator(group, execution.vertexOrder());
     if (arguments.length > 1) {
       aggregator.parameter(arguments[1].value(row));
     }
@@ -153,13 +155,13 @@ final class Accumulator {
     aggregator.add(value, weight);
   }
 
-  private Aggregator aggregator(int group) {
+  private Aggregator aggregator(int group, Comparator<VertexId> vertices) {
     if (group >= aggregators.length) {
       aggregators = Arrays.copyOf(aggregators, totals.length);
     }
     Aggregator aggregator = aggregators[group];
     if (aggregator == null) {
-      aggregator = call.function().newAggregator();
+      aggregator = call.function().newAggregator(vertices);
       aggregators[group] = aggregator;
       memory.grow(AGGREGATOR_BYTES);
       if (totals[group] != 0) {

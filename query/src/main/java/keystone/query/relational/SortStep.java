@@ -3,8 +3,10 @@ package keystone.query.relational;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.value.Values;
 import keystone.query.batch.Batch;
@@ -146,12 +148,13 @@ public final class SortStep implements Step {
       columns[i] = batch.column(keys.get(i).slot());
       longs[i] = Columns.longs(columns[i]);
     }
+    Comparator<VertexId> vertices = execution.vertexOrder();
     return new IntComparator() {
       private int comparisons;
 
       private int order(@Nullable Object one, @Nullable Object other) {
         execution.checkpointIfLarge(one);
-        return Integer.signum(Values.order(one, other));
+        return Integer.signum(Values.order(one, other, vertices));
       }
 
       @Override

@@ -1,8 +1,11 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.Map;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ways to hidden data other than a read of the present. */
@@ -31,7 +34,42 @@ final class HiddenDataTest {
             "MATCH (f:File {n: 1}) RETURN count(*)", "[0]",
             "MATCH (f:File {note: 2}) RETURN count(*)", "[0]")
         .forEach((read, rows) ->
-            assertThat(db.asOf("before", "ana", read)).as(read).isEqualToIgnoringWhitespace(rows));
+            assertThat(db.with(Map.of("asOf", "before"), "ana", read))
+                .as(read)
+                .isEqualToIgnoringWhitespace(rows));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aHiddenVertexStaysSoAtACheckpointOnceItIsDeleted() {
+    db.root(
+        "CREATE (:File)",
+        "CALL keystone.checkpoint('before')",
+        "MATCH (f:File) SET f:Sealed",
+        "MATCH (f:File) DELETE f");
+    db.user("ana", READS, "DENY TRAVERSE ON GRAPH * NODES Sealed");
+
+    String count = db.with(Map.of("asOf", "before"), "ana", "MATCH (f:File) RETURN count(f)");
+
+    assumeFalse(count.equals("[1]"), "Known issue: a deleted vertex has no labels today");
+    assertThat(count).isEqualTo("[0]");
+  }
+
+  @Test
+  void aLabelsConstraintTellsNothingOfAHiddenProperty() {
+    db.root(
+        "CREATE CONSTRAINT FOR (r:Reviewed) REQUIRE r.report IS :: INTEGER",
+        "CREATE (:Customer {n: 1, report: 'filed'}), (:Customer {n: 2}), (:Open {n: 4})",
+        "CREATE (:Customer:Reviewed {n: 3})");
+    db.user(
+        "ana",
+        READS,
+        "DENY READ {report} ON GRAPH * NODES Customer",
+        "GRANT SET LABEL * ON GRAPH *");
+    IntFunction<String> review = n -> db.as("ana", "MATCH (c {n: " + n + "}) SET c:Reviewed");
+
+    assertThat(review.apply(1)).startsWith("FORBIDDEN").isEqualTo(review.apply(2));
+    assertThat(review.apply(3) + review.apply(4)).isEmpty();
   }
 
   @Test

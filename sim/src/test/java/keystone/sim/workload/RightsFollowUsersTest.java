@@ -3,6 +3,7 @@ package keystone.sim.workload;
 import static keystone.sim.workload.SecuredCluster.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,25 @@ final class RightsFollowUsersTest {
 
     assertThat(db.as("sam", GRAPHS)).isEmpty();
     assertThat(db.as("samuel", GRAPHS)).isEqualTo("[g]");
+  }
+
+  @Test
+  void aTransactionsMetadataStaysWithItsUser() {
+    db.user("sam", "GRANT ALL ON GRAPH *");
+    db.root("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+    String feed =
+        "CALL db.cdc.query('%s') YIELD metadata RETURN metadata.txMetadata"
+            .formatted(db.root("CALL db.cdc.current()").replaceAll("^.|.$", ""));
+    db.with(Map.of("case", "secret"), "sam", "CREATE (:Note)");
+
+    db.root(
+        "RENAME USER sam TO samuel", "CALL keystone.setUser('sam', {password: " + PASSWORD + "})");
+
+    assertThat(db.as("sam", feed)).isEqualTo("[{}]");
+    assertThat(db.as("samuel", feed)).isEqualTo("[{case=secret}]");
+    db.root("DROP USER samuel");
+    assertThat(db.as("sam", feed)).isEqualTo("[{}]");
+    assertThat(db.root(feed)).isEqualTo("[{case=secret}]");
   }
 
   @Test

@@ -13,7 +13,9 @@ final class SecuredCluster {
 
   final CalmCluster cluster =
       new CalmCluster(
-          2, NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)));
+          2,
+          NodeSettings.tiny()
+              .with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2))));
 
   SecuredCluster() {
     cluster.run(0, "CALL keystone.setUser('root', {password: " + PASSWORD + ", role: 'admin'})");
@@ -42,14 +44,13 @@ final class SecuredCluster {
     return cluster.outcome(0, cluster.identityOf(user), statement);
   }
 
-  /** The rows of a read at a checkpoint. */
-  String asOf(String checkpoint, String user, String statement) {
+  /** The rows of a statement whose transaction has this metadata. */
+  String with(Map<String, String> metadata, String user, String statement) {
     return cluster.await(
         cluster.start(
             0,
             cluster.identityOf(user),
-            new TransactionOptions(
-                true, TransactionOptions.DEFAULT_TIMEOUT, Map.of("asOf", checkpoint)),
+            new TransactionOptions(false, TransactionOptions.DEFAULT_TIMEOUT, metadata),
             transaction -> CalmCluster.autoCommit(transaction, statement, Map.of())));
   }
 
