@@ -2,8 +2,8 @@ package keystone.store.history;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import keystone.blob.BlobInfo;
@@ -37,8 +37,8 @@ public final class Strays {
   }
 
   /** Those that no checkpoint and no backup names, finished or not. */
-  public SortedSet<String> unnamed() {
-    SortedSet<String> left = new TreeSet<>(unclaimed);
+  public NavigableSet<String> unnamed() {
+    NavigableSet<String> left = new TreeSet<>(unclaimed);
     if (!left.isEmpty()) {
       history.forEachReadable(
           (_, description) -> description.objectSizes().keySet().forEach(left::remove));
