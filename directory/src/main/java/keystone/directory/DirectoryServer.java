@@ -20,7 +20,6 @@ import keystone.runtime.FileDisk;
 import keystone.runtime.Monitored;
 import keystone.runtime.Readings;
 import keystone.runtime.Server;
-import keystone.wire.Address;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.netty.NettyLoop;
@@ -80,7 +79,7 @@ public final class DirectoryServer implements Server, Monitored {
               settings.position(),
               settings.shape());
       CompletableFuture.runAsync(core::begin, loop).join();
-      listen(settings.listen(), loops.subList(0, settings.threads()), log, core);
+      listen(settings, loops.subList(0, settings.threads()), log, core);
       return new DirectoryServer(loops, log, core, lock);
     } catch (IOException e) {
       release(loops, lock);
@@ -127,14 +126,15 @@ public final class DirectoryServer implements Server, Monitored {
   }
 
   private static void listen(
-      Address address, List<NettyLoop> loops, RaftLog log, DirectoryCore core) {
+      DirectorySettings settings, List<NettyLoop> loops, RaftLog log, DirectoryCore core) {
     Receiver receiver = new Switch(log, core);
     List<NettyLoop> others = loops.subList(1, loops.size());
     if (others.isEmpty()) {
-      NettyNetwork.listen(address, loops, List.of(receiver));
+      NettyNetwork.listen(settings.listen(), settings::answersTo, loops, List.of(receiver));
     } else {
       NettyNetwork.listen(
-          address,
+          settings.listen(),
+          settings::answersTo,
           others,
           others.stream()
               .map(other -> new Relay(other, loops.getFirst(), receiver, core::tick))

@@ -42,4 +42,9 @@ public record DirectorySettings(
   public DirectorySettings(Path folder, Address listen, List<Address> members, ClusterShape shape) {
     this(folder, listen, members, members.indexOf(listen), shape, SNAPSHOT_SECONDS, 1);
   }
+
+  /** Clients may know a member by any name, so it turns down only those of the other members. */
+  boolean answersTo(Address dialled) {
+    return !members.contains(dialled) || members.get(position).equals(dialled);
+  }
 }

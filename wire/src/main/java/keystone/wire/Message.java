@@ -4,7 +4,7 @@ import keystone.model.io.ByteWriter;
 
 /**
  * Something that one process sends to another. Tags 1 to 63 are the directory's, 64 to 159 the
- * storage nodes', and 160 to 191 Raft's. Flow control uses 253 to 255.
+ * storage nodes', and 160 to 191 Raft's. Flow control uses 253 to 255, and a connection itself 0.
  */
 public interface Message {
   /** The most that one message's body may take. */

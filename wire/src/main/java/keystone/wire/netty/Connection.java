@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.wire.Address;
 import keystone.wire.ConnectionLevel;
 import keystone.wire.Message;
 import keystone.wire.Packets;
@@ -52,6 +53,12 @@ abstract class Connection implements Peer {
 
   /** There is output, and no channel to carry it. */
   abstract void needChannel();
+
+  /** The address that this side has dialled, if it has. */
+  abstract @Nullable Address address();
+
+  /** Whether the other side, if it dialled this address, has reached the process that it meant. */
+  abstract boolean answersTo(Address meant);
 
   @Override
   public final void send(Message message) {
@@ -179,7 +186,7 @@ abstract class Connection implements Peer {
   /** The life of one channel. It is ignored once another has replaced it. */
   private final class Handler extends ChannelInboundHandlerAdapter {
     final Channel channel;
-    final Frames frames = new Frames(level);
+    final Frames frames = new Frames(level, Connection.this::answersTo);
     boolean greeted;
 
     Handler(Channel channel) {
@@ -188,7 +195,12 @@ abstract class Connection implements Peer {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      context.writeAndFlush(Frames.greeting(loop.level().supported()), context.voidPromise());
+      context.write(Frames.greeting(loop.level().supported()), context.voidPromise());
+      Address dialled = address();
+      if (dialled != null) {
+        context.write(Frames.addressee(dialled, loop.level().supported()), context.voidPromise());
+      }
+      context.flush();
       greeted = true;
       write();
     }

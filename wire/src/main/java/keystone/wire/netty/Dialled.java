@@ -46,6 +46,11 @@ final class Dialled extends Connection implements Network.Link {
   }
 
   @Override
+  boolean answersTo(Address meant) {
+    return false;
+  }
+
+  @Override
   public void close() {
     if (nextDial != null) {
       nextDial.cancel();

@@ -3,10 +3,12 @@ package keystone.wire.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.model.io.Levels;
+import keystone.wire.Address;
 import keystone.wire.ConnectionLevel;
 import keystone.wire.Envelope;
 import keystone.wire.Message;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * stream  = "KSTN" version:int32 oldest:byte newest:byte frame*     (the range of {@link Levels})
  * frame   = length:int32 {@link Envelope}     (little-endian; the length counts what follows it)
  * </pre>
+ *
+ * <p>The first frame from the side that dialled is an {@link Addressee}, except in release 0.3.0.
  */
 final class Frames {
   private static final int MAGIC = 0x4E54534B;
@@ -27,12 +31,14 @@ final class Frames {
   private static final int KEPT_BUFFER_BYTES = 2 << 20;
 
   private final ConnectionLevel level;
+  private final Predicate<Address> answersTo;
   private byte[] bytes = new byte[1024];
   private int start;
   private int end;
   private boolean greeted;
 
-  Frames(ConnectionLevel level) {
+  Frames(ConnectionLevel level, Predicate<Address> answersTo) {
+    this.answersTo = answersTo;
     this.level = level;
   }
 
@@ -41,6 +47,12 @@ final class Frames {
     out.writeInt(MAGIC);
     out.writeInt(VERSION);
     supported.write(out);
+    return Unpooled.wrappedBuffer(out.buffer());
+  }
+
+  static ByteBuf addressee(Address dialled, Levels supported) {
+    ByteWriter out = new ByteWriter();
+    write(out, Addressee.levelFor(supported), new Addressee(dialled));
     return Unpooled.wrappedBuffer(out.buffer());
   }
 
@@ -74,13 +86,25 @@ final class Frames {
   /** The next frame's tag and body, or null if it has not all arrived. */
   @Nullable ByteReader next() {
     ByteReader frame = cut();
-    while (frame != null && !Envelope.open(frame)) {
+    while (frame != null && (!Envelope.open(frame) || takeAddressee(frame))) {
       frame = cut();
     }
     if (frame != null) {
       level.received(frame.level());
     }
     return frame;
+  }
+
+  private boolean takeAddressee(ByteReader frame) {
+    if (frame.array()[frame.position()] != Addressee.TAG) {
+      return false;
+    }
+    frame.readByte();
+    Address meant = Address.read(frame);
+    if (!answersTo.test(meant)) {
+      throw new FormatException("it dialled " + meant + ", which is not this process's address");
+    }
+    return true;
   }
 
   private @Nullable ByteReader cut() {

@@ -10,6 +10,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.runtime.ActiveLevel;
+import keystone.wire.Address;
 import keystone.wire.ConnectionLevel;
 import keystone.wire.directory.WrongLevel;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ final class GreetingTest {
 
   private final ActiveLevel active = new ActiveLevel(new Levels(OWN - 1, OWN));
   private final ConnectionLevel level = new ConnectionLevel(active);
-  private final Frames frames = new Frames(level);
+  private final Frames frames = new Frames(level, _ -> true);
 
   @Test
   void rangesThatDoNotMeetAreRefusedByName() {
@@ -52,6 +53,16 @@ final class GreetingTest {
     assertThat(first.level()).as("the frame that is beyond this build is lost").isEqualTo(OWN);
     assertThat(level.forSending()).isEqualTo(OWN);
     assertThat(active.number()).isEqualTo(OWN - 1);
+  }
+
+  @Test
+  void theAddresseeIsBeyondRelease030AndRaisesNoLevel() {
+    greet(OWN - 1, OWN);
+    frames.append(Frames.addressee(Address.loopback(1), active.supported()));
+
+    assertThat(frames.next()).isNull();
+    assertThat(level.forSending()).isEqualTo(OWN - 1);
+    assertThat(Addressee.levelFor(active.supported())).isGreaterThan(Level.FIRST.number());
   }
 
   private void greet(int oldest, int newest) {

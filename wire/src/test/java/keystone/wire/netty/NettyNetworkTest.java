@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
@@ -136,6 +138,27 @@ final class NettyNetworkTest {
     }
   }
 
+  @Test
+  void aNameThatStillLeadsToAnotherProcessIsLookedUpAgain() throws InterruptedException {
+    Address meant = new Address("member", address.port());
+    AtomicReference<Address> owner = new AtomicReference<>(new Address("other", address.port()));
+    new NettyNetwork(server, dialled -> dialled.equals(owner.get())).listen(address, ECHO);
+    AtomicInteger lookups = new AtomicInteger();
+    Network.Link named =
+        dial(_ -> {
+          lookups.incrementAndGet();
+          return InetAddress.getLoopbackAddress();
+        });
+
+    client.execute(() -> named.send(new Text("misdirected")));
+    assertThat(heard.take()).isEqualTo("disconnected");
+
+    owner.set(meant);
+    client.execute(() -> named.send(new Text("delivered")));
+    assertThat(heard.take()).isEqualTo("delivered");
+    assertThat(lookups).hasValue(2);
+  }
+
   private Network.Link dial(HostNames.Resolver resolver) {
     return new Dialled(
         client, listener, new Address("member", address.port()), new HostNames(resolver));
@@ -174,7 +197,7 @@ final class NettyNetworkTest {
       older.getOutputStream().write(stream.toArray());
       assertThat(older.getInputStream().readAllBytes()).hasSize(10);
     }
-    Frames frames = new Frames(new ConnectionLevel(ActiveLevel.OF_THIS_PROCESS));
+    Frames frames = new Frames(new ConnectionLevel(ActiveLevel.OF_THIS_PROCESS), _ -> true);
     frames.append(Unpooled.wrappedBuffer(stream.toArray()));
     assertThatThrownBy(frames::next).hasMessage("it speaks wire version 1, and this build only 4");
   }
