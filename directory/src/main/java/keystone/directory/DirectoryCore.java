@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import keystone.directory.admission.Admission;
+import keystone.directory.balance.NodeStandings;
 import keystone.directory.client.RetentionAges;
 import keystone.directory.consensus.ClusterIds;
 import keystone.directory.consensus.Confirmations;
@@ -67,6 +68,7 @@ public final class DirectoryCore implements Receiver {
   private final MemberLevels memberLevels;
   private final RetentionAges retentionAges;
   private final ArchiveLag archiveLag;
+  private final NodeStandings standings;
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
   private final UnheardNodes unheardNodes;
@@ -97,6 +99,7 @@ public final class DirectoryCore implements Receiver {
     this.shape = shape;
     retentionAges = new RetentionAges(loop);
     archiveLag = new ArchiveLag(loop);
+    standings = new NodeStandings(loop);
     forwarder = new TickForwarder(network);
     unheardNodes = new UnheardNodes(loop);
     electionTimeout = new ElectionTimeout(loop, log::term, log::setElectionTimeout);
@@ -261,7 +264,7 @@ public final class DirectoryCore implements Receiver {
         slowMembers.shortage().isOn(),
         slowMembers.isLossy(),
         slowMembers.yields(),
-        electionTimeout.millis(),
+        succession.ownTimeoutMillis(),
         log.syncNanos(),
         clock.ownSeconds(),
         departure.intent(),
@@ -281,6 +284,7 @@ public final class DirectoryCore implements Receiver {
             clock,
             retentionAges.all(),
             archiveLag,
+            standings,
             state,
             members,
             position,
@@ -318,6 +322,7 @@ public final class DirectoryCore implements Receiver {
       followLevel();
       retentionAges.follow(state.image().catalog());
       archiveLag.follow(state);
+      standings.follow(state.image());
       if (leader != null) {
         leader.applied();
       }
@@ -340,6 +345,7 @@ public final class DirectoryCore implements Receiver {
       followLevel();
       retentionAges.follow(state.image().catalog());
       archiveLag.follow(state);
+      standings.follow(state.image());
     }
 
     @Override

@@ -36,6 +36,26 @@ final class RepairTest {
   }
 
   @Test
+  void electionsDoNotPutOffTheRepairOfALostZone() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 16, "a", "a", "b", "c", "d");
+    cluster.process("n0").kill();
+    cluster.process("n1").kill();
+
+    for (int election = 0; election < 3; election++) {
+      cluster.runMillis(90_000);
+      int leader = cluster.group.leader();
+      cluster.process("d" + leader).pause();
+      cluster.runMillis(3_000);
+      cluster.process("d" + leader).resume();
+      assertThat(cluster.group.leader()).isNotEqualTo(leader);
+    }
+    assertThat(cluster.status().underReplicated()).isPositive();
+
+    cluster.runMillis(45_000);
+    assertThat(cluster.status().underReplicated()).isZero();
+  }
+
+  @Test
   void aClusterThatWasFoundedOnOneNodeIsUnderReplicated() {
     assertThat(SimulatedCluster.ofNodes(4, 1).status().underReplicated()).isEqualTo(4);
   }

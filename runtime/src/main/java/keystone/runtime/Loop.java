@@ -12,6 +12,11 @@ public interface Loop extends Executor {
   /** A monotonic clock with an arbitrary origin, which differs between processes. */
   long nowNanos();
 
+  /** The processor time that its thread has used, or 0 where that is not known. */
+  default long cpuNanos() {
+    return 0;
+  }
+
   /** Wall-clock time, for values that users see. No protocol rule may depend on it. */
   long epochMillis();
 

@@ -41,6 +41,7 @@ public final class SimProcess implements Loop, Network {
   private long busyUntilNanos;
   private boolean alive = true;
   private boolean paused;
+  private long cpuNanos;
   private long clockErrorMillis;
 
   SimProcess(
@@ -77,6 +78,16 @@ public final class SimProcess implements Loop, Network {
     alive = false;
     heldWhilePaused.clear();
     simulation.network().died(this);
+  }
+
+  @Override
+  public long cpuNanos() {
+    return cpuNanos;
+  }
+
+  /** Makes it seem to have worked, though simulated work takes no time. */
+  public void addCpuNanos(long nanos) {
+    cpuNanos += nanos;
   }
 
   public void pause() {

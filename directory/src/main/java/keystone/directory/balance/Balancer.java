@@ -1,21 +1,15 @@
 package keystone.directory.balance;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import keystone.directory.state.Command;
@@ -25,33 +19,13 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
-import keystone.wire.health.Thresholds;
 
 /**
- * Decides when to plan, and remembers what plans depend on: how long nodes have been up or down,
- * and what partitions weigh. A move is nothing but a placement whose copies differ from its
- * targets, so a new leader has no task to resume, and a failed move blocks no other.
+ * Decides when to plan, and remembers what partitions weigh. A move is nothing but a placement
+ * whose copies differ from its targets, so a new leader has no task to resume, and a failed move
+ * blocks no other.
  */
 public final class Balancer {
-  /** A node that is down for less keeps its partitions, so that a restart moves nothing. */
-  private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(8);
-
-  /**
-   * The same for a benched node, which still takes every write. It leaves a minute for the repair,
-   * of the two in which partitions should be back at three copies.
-   */
-  private static final long REPAIR_BENCHED_AFTER_NANOS = SECONDS.toNanos(60);
-
-  /**
-   * The same for a whole zone, which is more likely cut off than lost. Its copies would load the
-   * other zones when they are busiest, and would all have to move back.
-   */
-  private static final long REPAIR_ZONE_AFTER_NANOS = SECONDS.toNanos(300);
-
-  /** A node that starts so often in a row is failing, though it is never down for long. */
-  private static final int FAILING_STARTS = 4;
-
-  private static final long DISTRUST_NANOS = SECONDS.toNanos(30);
   private static final long IDLE_PLAN_NANOS = SECONDS.toNanos(1);
 
   /** A plan reads every placement. This keeps its share of a core small. */
@@ -68,16 +42,6 @@ public final class Balancer {
   private static final int MIN_CHANGES_PER_SWEEP = 256;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
 
-  /**
-   * A node's latest process, whether it is alive or in maintenance, how long a repair would wait
-   * for it, and since when.
-   */
-  private record Spell(
-      int incarnation, boolean alive, boolean maintained, long waitNanos, long sinceNanos) {}
-
-  /** A node's restarts since it last ran for as long as a repair waits. */
-  private record Restarts(int incarnation, int count, long firstNanos, long lastNanos) {}
-
   /** What a plan found, as of the image and the orders that it began with. */
   private record Draft(
       ClusterImage image,
@@ -90,12 +54,7 @@ public final class Balancer {
   private final Executor planning;
   private final DirectoryState state;
   private final PartitionWeights weights = new PartitionWeights();
-  private final Map<Integer, Spell> spells = new HashMap<>();
-  private final Map<Integer, Restarts> restarts = new HashMap<>();
-
-  /** The nodes that this leader has seen without a copy, and never since with one. */
-  private final BitSet newcomers = new BitSet();
-
+  private final NodeStandings nodes;
   private final Moves moves = new Moves();
   private final HandOvers handOvers = new HandOvers();
 
@@ -109,13 +68,15 @@ public final class Balancer {
   private long balancedVersion = -1;
 
   /** The executor runs plans, which take too long for the loop that every query waits on. */
-  public Balancer(Loop loop, Executor planning, DirectoryState state) {
+  public Balancer(Loop loop, Executor planning, DirectoryState state, NodeStandings nodes) {
+    this.nodes = nodes;
     this.planning = planning;
     this.loop = loop;
     this.state = state;
     plannedAtNanos = loop.nowNanos() - IDLE_PLAN_NANOS;
     weighedAtNanos =
-        loop.nowNanos() + (state.image().partitionCount() == 0 ? 0 : REPAIR_AFTER_NANOS);
+        loop.nowNanos()
+            + (state.image().partitionCount() == 0 ? 0 : NodeStandings.REPAIR_AFTER_NANOS);
   }
 
   public void reportLoad(PartitionRequest.ReportLoad load) {
@@ -129,17 +90,7 @@ public final class Balancer {
 
   /** Keeps primaries away for a while from a node that has given one up. */
   public void distrust(int node) {
-    spells.computeIfPresent(
-        node,
-        (_, spell) ->
-            spell.alive && spell.waitNanos == REPAIR_AFTER_NANOS
-                ? new Spell(
-                    spell.incarnation,
-                    true,
-                    spell.maintained,
-                    REPAIR_AFTER_NANOS,
-                    loop.nowNanos() + DISTRUST_NANOS)
-                : spell);
+    nodes.distrust(node);
   }
 
   public void lookAgain() {
@@ -187,10 +138,7 @@ public final class Balancer {
     allowance = allowance % 1 + perNano * Math.min(now - plannedAtNanos, BURST_NANOS);
     plannedAtNanos = now;
     awaitingPlan = true;
-    Set<String> zonesDown = zonesOut(image, node -> !node.alive());
-    Set<String> zonesSlow = zonesOut(image, node -> !node.alive() || node.isBenched());
-    List<Planner.Standing> standings =
-        image.nodes().stream().map(node -> standing(node, zonesDown, zonesSlow, now)).toList();
+    List<Planner.Standing> standings = nodes.of(image);
     Orders orders = Orders.of(state);
     PartitionWeights copied = weights.copy(image.partitionCount(), now - weighedAtNanos >= 0);
     RandomGenerator random = new SplittableRandom(loop.random().nextLong());
@@ -241,92 +189,5 @@ public final class Balancer {
   private long sweepNanos(ClusterImage image) {
     boolean whole = image.nodes().stream().allMatch(NodeInfo::alive);
     return whole && weights.isBusy(image.nodes().size()) ? BUSY_SWEEP_NANOS : SWEEP_NANOS;
-  }
-
-  /** The zones in which all are out, of several nodes that ought to hold something. */
-  private static Set<String> zonesOut(ClusterImage image, Predicate<NodeInfo> isOut) {
-    BitSet used = new BitSet();
-    if (image.nodes().stream()
-        .anyMatch(node -> isOut.test(node) && !node.profile().zone().isEmpty())) {
-      image.placements().forEach(placement -> placement.targets().forEach(used::set));
-    }
-    Set<String> withOneOut = new HashSet<>();
-    Set<String> down = new HashSet<>();
-    for (NodeInfo node : image.nodes()) {
-      String zone = node.profile().zone();
-      if (isOut.test(node) && used.get(node.id()) && !zone.isEmpty() && !withOneOut.add(zone)) {
-        down.add(zone);
-      }
-    }
-    image.nodes().stream()
-        .filter(isOut.negate())
-        .forEach(node -> down.remove(node.profile().zone()));
-    return down;
-  }
-
-  /** One that is benched before it has ever joined has nothing that is worth waiting for. */
-  private boolean hasHeldCopies(NodeInfo node) {
-    boolean firstLook = !spells.containsKey(node.id()) && !node.isBenched();
-    if (firstLook || newcomers.get(node.id())) {
-      newcomers.set(node.id(), node.alive() && !state.image().isInSync(node));
-    }
-    return !newcomers.get(node.id());
-  }
-
-  private boolean keepsRestarting(NodeInfo node, long now) {
-    Restarts known = restarts.get(node.id());
-    if (known == null || known.incarnation != node.incarnation()) {
-      boolean inARow = known != null && known.count > 0;
-      known =
-          new Restarts(
-              node.incarnation(),
-              inARow ? requireNonNull(known).count + 1 : 1,
-              inARow ? requireNonNull(known).firstNanos : now,
-              now);
-    } else if (node.alive() && now - known.lastNanos >= REPAIR_AFTER_NANOS) {
-      known = new Restarts(node.incarnation(), 0, now, now);
-    }
-    restarts.put(node.id(), known);
-    return known.count >= FAILING_STARTS && now - known.firstNanos >= REPAIR_AFTER_NANOS;
-  }
-
-  private Planner.Standing standing(
-      NodeInfo node, Set<String> zonesDown, Set<String> zonesSlow, long now) {
-    boolean benched = hasHeldCopies(node) && node.isBenched();
-    long waitNanos =
-        (benched ? zonesSlow : zonesDown).contains(node.profile().zone())
-            ? REPAIR_ZONE_AFTER_NANOS
-            : benched ? REPAIR_BENCHED_AFTER_NANOS : REPAIR_AFTER_NANOS;
-    Spell spell = spells.get(node.id());
-    if (spell == null
-        || spell.incarnation != node.incarnation()
-        || spell.alive != node.alive()
-        || spell.maintained != node.inMaintenance()
-        || spell.waitNanos != waitNanos) {
-      spell = new Spell(node.incarnation(), node.alive(), node.inMaintenance(), waitNanos, now);
-      spells.put(node.id(), spell);
-    }
-    if (node.inMaintenance() && !node.draining()) {
-      restarts.remove(node.id());
-      return Planner.Standing.MAINTAINED;
-    }
-    long ageNanos = now - spell.sinceNanos;
-
-    boolean overdue = ageNanos >= waitNanos;
-    if (keepsRestarting(node, now)
-        || node.draining()
-        || (overdue && (!node.alive() || node.isBenched()))) {
-      return Planner.Standing.LEAVING;
-    }
-    if (!node.alive()) {
-      return Planner.Standing.DOWN;
-    }
-    if (node.isBenched()) {
-      // One that only stalled is back sooner than a copy could be made elsewhere.
-      return ageNanos < 3 * Thresholds.HOLD_NANOS / 2
-          ? Planner.Standing.DISTRUSTED
-          : Planner.Standing.SLOW;
-    }
-    return ageNanos >= 0 ? Planner.Standing.STEADY : Planner.Standing.DISTRUSTED;
   }
 }

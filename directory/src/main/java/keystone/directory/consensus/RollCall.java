@@ -31,7 +31,7 @@ public final class RollCall implements Receiver {
    * @param shortOfCores as its {@link keystone.wire.health.CoreShortage} has it
    * @param lossy whether it has lately lost packets
    * @param yields whether it leads, and asks to be replaced for that
-   * @param timeoutMillis its {@link ElectionTimeout}
+   * @param timeoutMillis as {@link Succession#ownTimeoutMillis} gives it
    * @param syncNanos as {@link ReplicatedLog#syncNanos} gives it
    * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
    * @param levels those that its build supports

@@ -34,6 +34,7 @@ public final class SlowMembers implements RollCall.Listener {
   private final List<Lapses.History> histories = new ArrayList<>();
   private final CoreShortage shortage = new CoreShortage();
   private final OwnLoss ownLoss = new OwnLoss();
+  private final OwnWork ownWork = new OwnWork();
   private int leader = ReplicatedLog.NOBODY;
 
   public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout) {
@@ -78,6 +79,19 @@ public final class SlowMembers implements RollCall.Listener {
         histories.get(position).note(loop.nowNanos(), !health.get(position).isSlow());
       }
     }
+  }
+
+  /** Tells the others at once that this member may soon be busy with so many placements. */
+  public void expectWork(int placements) {
+    long beforeNanos = ownWork.excusedNanos();
+    ownWork.expect(placements, loop.nowNanos());
+    if (ownWork.excusedNanos() > Math.max(beforeNanos, Thresholds.READ_MARGIN_NANOS)) {
+      rollCall.ask();
+    }
+  }
+
+  long ownWorkNanos() {
+    return ownWork.excusedNanos();
   }
 
   public boolean hasStalled() {
@@ -170,6 +184,7 @@ public final class SlowMembers implements RollCall.Listener {
   private void round(long dueNanos) {
     long now = loop.nowNanos();
     shortage.note(now - dueNanos, now);
+    ownWork.sample(loop.cpuNanos(), now);
     lapses.review(now);
     timeout.setShortOfCores(isToKeepLeader());
     ownLoss.note(log.lossShare(), log.leadingTerm(), now);

@@ -53,6 +53,7 @@ public final class Succession implements RollCall.Listener {
   private int leader = ReplicatedLog.NOBODY;
   private @Nullable Watch watch;
   private long leaderSinceNanos;
+  private int leadersTimeoutMillis;
   private long accusedTerm;
   private long yieldedTerm;
   private long stoodInTerm;
@@ -97,6 +98,7 @@ public final class Succession implements RollCall.Listener {
 
   public void leaderChanged(int next) {
     leader = next;
+    leadersTimeoutMillis = 0;
     slowMembers.leaderChanged(next);
     leaderSinceNanos = loop.nowNanos();
     endWatch();
@@ -105,6 +107,15 @@ public final class Succession implements RollCall.Listener {
   /** Whether this member finds the leader of its term late. */
   public boolean accuses() {
     return watch != null && watch.term == log.term() && watch.accusers.get(rollCall.self());
+  }
+
+  /**
+   * The timeout by which others are to judge this member, whose margin covers its {@link OwnWork}.
+   */
+  public int ownTimeoutMillis() {
+    long workMillis = NANOSECONDS.toMillis(slowMembers.ownWorkNanos());
+    return Math.clamp(
+        MARGINS_PER_TIMEOUT * workMillis, timeout.millis(), ElectionTimeout.LONGEST_MILLIS);
   }
 
   /** How often this member has stood against a late leader. */
@@ -128,7 +139,7 @@ public final class Succession implements RollCall.Listener {
 
   /** It is the leader that needs time if it has only just started, and not its judge. */
   private long leadersTimeoutNanos() {
-    int millis = rollCall.at(leader).answer.timeoutMillis();
+    int millis = Math.max(leadersTimeoutMillis, rollCall.at(leader).answer.timeoutMillis());
     return MILLISECONDS.toNanos(millis == 0 ? timeout.millis() : millis);
   }
 
@@ -170,6 +181,8 @@ public final class Succession implements RollCall.Listener {
   }
 
   private void note(RollCall.Member member, RollCall.Report report) {
+    leadersTimeoutMillis =
+        member.position == leader ? report.timeoutMillis() : leadersTimeoutMillis;
     if (member.position == leader && report.yields() && report.term() == log.term()) {
       yieldedTerm = report.term();
       doubtLeader();

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
+import keystone.directory.balance.NodeStandings;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.MemberLevels;
 import keystone.directory.consensus.QuorumClock;
@@ -79,6 +80,7 @@ public final class Leader implements Receiver {
       QuorumClock membersClock,
       List<RetentionAge> retentionAges,
       ArchiveLag archiveLag,
+      NodeStandings standings,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -94,13 +96,13 @@ public final class Leader implements Receiver {
     this.state = state;
     this.members = members;
     this.founding = founding;
-    rounds = new Rounds(loop, log, confirmations);
+    rounds = new Rounds(loop, log, confirmations, () -> slowMembers.expectWork(state.partitions()));
     rounds.propose(new Command.TakeOffice(loop.random().nextLong() | 1));
     if (state.image().catalog().idSecret() == 0) {
       rounds.propose(new Command.KeyIds(loop.newSecret() | 1));
     }
     deltas = new Deltas(loop, state.image());
-    balancer = new Balancer(loop, planning, state);
+    balancer = new Balancer(loop, planning, state, standings);
     detector = new FailureDetector(loop, state, rounds, slowMembers.shortage());
     clock = new ClusterClock(loop, state, membersClock);
     LogNotes logNotes = new LogNotes(loop, state, rounds);

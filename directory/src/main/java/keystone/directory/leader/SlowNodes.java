@@ -3,6 +3,7 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import keystone.wire.health.Judge.Tally;
 import keystone.wire.health.Judge.Verdict;
 import keystone.wire.health.Lapses;
 import keystone.wire.health.Thresholds;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,10 +96,10 @@ final class SlowNodes {
     }
   }
 
-  /** What a node does for the cluster, which takes a look at every placement to find out. */
-  private record Duties(boolean inSync, boolean coldSuccessor) {
-    static final Duties NONE = new Duties(false, false);
-  }
+  /**
+   * The nodes that any write waits for, and those that lead a partition whose successor is cold.
+   */
+  private record Duties(BitSet inSync, BitSet coldSuccessor) {}
 
   private final Loop loop;
   private final DirectoryState state;
@@ -109,7 +111,7 @@ final class SlowNodes {
 
   // Since the last check.
   private final Set<List<Integer>> blamedLinks = new HashSet<>();
-  private final Map<Integer, Duties> duties = new HashMap<>();
+  private @Nullable Duties duties;
 
   /** By zone, until a lapse begins or a node is benched. */
   private final Map<String, Tally> tallies = new HashMap<>();
@@ -175,7 +177,7 @@ final class SlowNodes {
 
   void check() {
     blamedLinks.clear();
-    duties.clear();
+    duties = null;
     tallies.clear();
     long now = loop.nowNanos();
     for (NodeInfo node : state.image().nodes()) {
@@ -215,8 +217,6 @@ final class SlowNodes {
   private Verdict judge(NodeInfo node, Conduct conduct, boolean seconded) {
     long now = loop.nowNanos();
     Case known = caseOf(node);
-    Duties its =
-        known.isBenched() ? Duties.NONE : duties.computeIfAbsent(node.id(), _ -> dutiesOf(node));
     String zone = node.profile().zone();
     Verdict verdict =
         Judge.decide(
@@ -224,8 +224,8 @@ final class SlowNodes {
                 conduct,
                 known.isBenched(),
                 seconded,
-                its.inSync,
-                its.coldSuccessor,
+                !known.isBenched() && duties().inSync.get(node.id()),
+                !known.isBenched() && duties().coldSuccessor.get(node.id()),
                 zone.isEmpty() ? new Tally(0, 0, 0) : tally(zone),
                 tally(ALL_ZONES)));
     if (verdict == Verdict.BENCH) {
@@ -244,15 +244,26 @@ final class SlowNodes {
     return verdict;
   }
 
-  private Duties dutiesOf(NodeInfo node) {
-    ClusterImage image = state.image();
-    return new Duties(
-        image.isInSync(node),
-        image.nodes().stream().anyMatch(isWarming)
-            && image.placements().stream()
-                .filter(placement -> placement.primary().node() == node.id())
-                .map(Placement::successor)
-                .anyMatch(next -> next != null && isWarming.test(image.node(next.node()))));
+  /** One look at every placement serves all nodes, since many may be late at once. */
+  private Duties duties() {
+    if (duties == null) {
+      ClusterImage image = state.image();
+      BitSet warming = new BitSet();
+      image.nodes().stream().filter(isWarming).forEach(node -> warming.set(node.id()));
+      duties = new Duties(new BitSet(), new BitSet());
+      for (Placement placement : image.placements()) {
+        for (CopyId copy : placement.inSync()) {
+          if (copy.incarnation() == image.node(copy.node()).incarnation()) {
+            duties.inSync.set(copy.node());
+          }
+        }
+        CopyId next = warming.isEmpty() ? null : placement.successor();
+        if (next != null && warming.get(next.node())) {
+          duties.coldSuccessor.set(placement.primary().node());
+        }
+      }
+    }
+    return duties;
   }
 
   private Tally tally(String zone) {

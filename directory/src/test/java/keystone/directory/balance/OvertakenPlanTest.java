@@ -11,6 +11,7 @@ import keystone.directory.state.DirectoryState;
 import keystone.directory.state.EntryFormat;
 import keystone.model.io.Level;
 import keystone.model.io.Levels;
+import keystone.runtime.Loop;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
@@ -24,8 +25,9 @@ final class OvertakenPlanTest {
   private final Simulation simulation = new Simulation(1);
   private final DirectoryState state = new DirectoryState();
   private final ArrayDeque<Runnable> planning = new ArrayDeque<>();
+  private final Loop leader = simulation.newProcess("leader");
   private final Balancer balancer =
-      new Balancer(simulation.newProcess("leader"), planning::add, state);
+      new Balancer(leader, planning::add, state, new NodeStandings(leader));
 
   @Test
   void leavesAlonePartitionsThatAnOperatorHasPlacedMeanwhile() {

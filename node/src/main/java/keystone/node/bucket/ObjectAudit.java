@@ -47,9 +47,8 @@ public final class ObjectAudit {
   private final long hurriedRoundNanos;
   private final Set<String> suspects = new HashSet<>();
   private final ArrayDeque<Stored> urgent = new ArrayDeque<>();
-  private final ArrayDeque<Stored> queue = new ArrayDeque<>();
   private final SortedMap<String, Stored> missing = new TreeMap<>();
-  private int nextPartition = Integer.MAX_VALUE;
+  private AuditRound<Stored> round = new AuditRound<>(0, _ -> false, _ -> List.of());
   private boolean begun;
   private int ownerEpoch;
   private boolean isNextHurried = true;
@@ -139,38 +138,29 @@ public final class ObjectAudit {
   /** While any object is missing, rounds go at full speed, to find all and to see them return. */
   private @Nullable Stored nextInRound() {
     long now = node.loop().nowNanos();
-    boolean ended = queue.isEmpty() && nextPartition >= agent.image().partitionCount();
     boolean early = begun ? !missing.isEmpty() : holdsAllItsPartitions();
-    if ((ended && (early || now - roundStartNanos >= hurriedRoundNanos))
+    if ((round.hasEnded() && (early || now - roundStartNanos >= hurriedRoundNanos))
         || (begun && isNextHurried && !isHurried)) {
       begun = true;
       isHurried = isNextHurried;
       isNextHurried = false;
-      queue.clear();
-      nextPartition = 0;
+      round = new AuditRound<>(agent.image().partitionCount(), this::leads, this::toProbeOf);
       roundStartNanos = now;
     }
-    if (missing.isEmpty() && now - readAtNanos < gapNanos && !(isHurried && nextPartition == 0)) {
+    if (missing.isEmpty() && now - readAtNanos < gapNanos && !(isHurried && round.isAtStart())) {
       return null;
     }
-    for (; queue.isEmpty() && nextPartition < agent.image().partitionCount(); nextPartition++) {
-      enqueue(nextPartition);
-    }
-    return queue.poll();
+    Stored next = round.next();
+    long reads = Math.max(MIN_READS_A_ROUND, round.expectedObjects());
+    gapNanos = hurriedRoundNanos * (isHurried ? 1 : SLOWDOWN) / reads;
+    return next;
   }
 
-  private void enqueue(int partition) {
+  private List<Stored> toProbeOf(int partition) {
     boolean led = leads(partition);
-    if (led || !missing.isEmpty()) {
-      objectsOf(partition)
-          .filter(object -> led || missing.containsKey(object.name))
-          .forEach(queue::add);
-      long reads =
-          queue.size()
-              * IntStream.range(0, agent.image().partitionCount()).filter(this::leads).count();
-      gapNanos =
-          hurriedRoundNanos * (isHurried ? 1 : SLOWDOWN) / Math.max(MIN_READS_A_ROUND, reads);
-    }
+    return led || !missing.isEmpty()
+        ? objectsOf(partition).filter(object -> led || missing.containsKey(object.name)).toList()
+        : List.of();
   }
 
   private boolean leads(int partition) {

@@ -28,6 +28,10 @@ public final class Installer {
   private final FlushHorizon horizon;
   private final BooleanSupplier bucketOutOfReach;
   private final long maxWarmingNanos;
+
+  /** It spares most flushes a look at every primary. */
+  private long floorBytesAtMost;
+
   private final Int2ObjectMap<Warming> warming = new Int2ObjectOpenHashMap<>();
 
   private static final class Warming {
@@ -128,7 +132,8 @@ public final class Installer {
       primary.installed(started.manifest.manifest());
       dropped.removeAll(Garbage.namedBy(started.copy));
       garbage.add(dropped);
-      if (primary.floor().memoryBytes() > 0) {
+      floorBytesAtMost += primary.floor().memoryBytes();
+      if (floorBytesAtMost > node.settings().unflushedBytes() / 8) {
         boundFloors();
       }
     }
@@ -146,5 +151,6 @@ public final class Installer {
       Collections.max(floors, Comparator.comparingLong(SnapshotFloor::memoryBytes))
           .raisePastOldestFlush();
     }
+    floorBytesAtMost = floors.stream().mapToLong(SnapshotFloor::memoryBytes).sum();
   }
 }
