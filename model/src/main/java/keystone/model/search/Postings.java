@@ -131,6 +131,7 @@ public final class Postings {
     private final @Nullable DictionaryBuilder[] fields;
     private int rows;
     private int termsOfRow;
+    private long terms;
 
     public Builder(IndexType type, List<Integer> properties) {
       this.scheme = type.terms();
@@ -157,6 +158,7 @@ public final class Postings {
           scheme.forEachTerm(
               value,
               (term, length) -> {
+                terms++;
                 boolean listed =
                     length <= TermDictionary.MAX_TERM_BYTES && termsOfRow < MAX_TERMS_PER_ROW;
                 termsOfRow += dictionary.add(term, listed ? length : 0, rows) ? 1 : 0;
@@ -165,6 +167,11 @@ public final class Postings {
       }
       rows += covered ? 1 : 0;
       return covered;
+    }
+
+    /** How many terms it has been given, with repeats. */
+    public long terms() {
+      return terms;
     }
 
     public int rows() {

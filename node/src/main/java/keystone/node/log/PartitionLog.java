@@ -122,6 +122,10 @@ public final class PartitionLog {
     return bytes.between(offsetAfter(index), offsetAfter(lastIndex));
   }
 
+  public int bytesAfter(long index) {
+    return sizeBytes() - offsetAfter(index);
+  }
+
   /** Where the records after this index start. */
   int offsetAfter(long index) {
     return bytes.start((int) (index - originIndex));

@@ -150,7 +150,7 @@ public final class Primaries {
     for (Primary primary : byPartition) {
       if (primary != null) {
         touched[0] += primary.touch();
-        ledBytes += parts.replicas().get(primary.partition()).memoryBytes();
+        ledBytes += parts.replicas().get(primary.partition()).unflushedBytes();
       }
     }
     for (Primary primary : byPartition) {
@@ -160,7 +160,8 @@ public final class Primaries {
         joins.consider(primary);
       }
     }
-    room.tick(ledBytes);
+    // Which copies have been swapped out is chance, so each counts as if all were alike.
+    room.tick((long) ((double) ledBytes * parts.pressure().shareOnHeap()));
     for (int node = 0; node < peers.all().size(); node++) {
       if (image().node(node).alive()) {
         peers.ofNode(node).poll();

@@ -185,6 +185,11 @@ public final class Copy {
     return (long) log.swappedBytes() + data.view().memory().swappedBytes();
   }
 
+  /** The size of the records that cannot be swapped out until they are known to be replicated. */
+  long unreplicatedBytes() {
+    return log.bytesAfter(Math.clamp(replicatedIndex, log.baseIndex(), log.lastIndex()));
+  }
+
   /** Plans to swap out what can no longer change (F8). All of it is let go by the next flush. */
   List<SwapOut> swapOut() {
     return List.of(log.swapOut(replicatedIndex), data.swapOut());

@@ -122,6 +122,11 @@ public final class MemoryPressure {
     return Math.max(0, budgetBytes - Math.max(budgetBytes / 16 * 7, usedBytes()));
   }
 
+  /** How much of the unflushed writes has not been swapped out. */
+  public double shareOnHeap() {
+    return replicas.swappedBytes() == 0 ? 1 : (double) usedBytes() / (double) unflushedBytes();
+  }
+
   public double usedShare() {
     return (double) replicas.memoryBytes() / budgetBytes;
   }

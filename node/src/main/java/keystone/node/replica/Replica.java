@@ -88,6 +88,11 @@ public final class Replica {
     return memoryBytes;
   }
 
+  /** That, and what has been swapped out. */
+  public long unflushedBytes() {
+    return memoryBytes + swappedBytes;
+  }
+
   public boolean isSwapped() {
     return swappedBytes > 0;
   }

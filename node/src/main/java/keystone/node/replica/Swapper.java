@@ -139,7 +139,7 @@ public final class Swapper {
       }
     }
     boolean worthIt = plannedBytes >= Math.min(allowedBytes, settings.aboveBytes() / 8);
-    pressure.setMaySwap(worthIt && plannedBytes > 0 && !failing);
+    pressure.setMaySwap(((worthIt && plannedBytes > 0) || awaitsRestoredLogs()) && !failing);
     List<Move> moves = new ArrayList<>();
     if (worthIt) {
       parts.forEach((part, owner) ->
@@ -147,6 +147,12 @@ public final class Swapper {
               new Move(owner, spaces.computeIfAbsent(owner, _ -> disk.newSwapSpace()), part)));
     }
     return moves;
+  }
+
+  /** A restart brings whole logs back to the heap, until their primaries say what is replicated. */
+  private boolean awaitsRestoredLogs() {
+    return replicas.all().stream().mapToLong(each -> each.heldCopy().unreplicatedBytes()).sum()
+        > settings.aboveBytes() / 8;
   }
 
   private static @Nullable Exception write(List<Move> moves) {

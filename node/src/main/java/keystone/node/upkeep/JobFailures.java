@@ -17,6 +17,7 @@ final class JobFailures {
 
   private final JobKind kind;
   private final int partition;
+  private boolean hasFailed;
   private long notBeforeNanos;
   private long waitNanos = FIRST_WAIT_NANOS;
   private @Nullable String setAside;
@@ -31,6 +32,11 @@ final class JobFailures {
     return nowNanos - notBeforeNanos >= 0;
   }
 
+  /** Whether the last try failed. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
   /** Which job is set aside and why, if it is. */
   @Nullable String setAside() {
     return setAside;
@@ -38,11 +44,13 @@ final class JobFailures {
 
   /** Says that the job has succeeded, or is no longer needed. */
   void clear() {
+    hasFailed = false;
     setAside = null;
     waitNanos = FIRST_WAIT_NANOS;
   }
 
   void failed(Throwable failure, long nowNanos) {
+    hasFailed = true;
     Throwable cause = BlobException.unwrap(failure);
     if (cause instanceof BlobException blob && blob.retryable()) {
       notBeforeNanos = nowNanos + FIRST_WAIT_NANOS;

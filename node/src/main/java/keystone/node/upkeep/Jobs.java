@@ -14,6 +14,7 @@ import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.store.job.JobKind;
+import keystone.wire.storage.AppendReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +130,8 @@ public final class Jobs {
             && node.pressure().usedShare() > REHEARSE_ABOVE_SHARE;
     Term longest = null;
     int led = 0;
-    boolean stalled = false;
+    // Its own logs may all be too short to be asked for, while others' fill the room.
+    boolean stalled = !bucketLeased && bucket.isOutOfReach();
     int flushes = 0;
     long flushingBytes = 0;
     List<Term> ready = new ArrayList<>();
@@ -216,6 +218,9 @@ public final class Jobs {
     Copy copy = primary.copy();
     return copy.flushableBytes()
             > Math.min(node.settings().partitionLogBytes(), primary.flushAboveBytes())
+        || (term.failures(JobKind.FLUSH).hasFailed()
+            && primary.flushAboveBytes() != AppendReply.NO_PRESSURE
+            && primary.hasCommitsThrough(Long.MAX_VALUE))
         || copy.data().hasCrowdedVertex()
         || (now - term.flushedAtNanos > DELETES_GAP_NANOS && copy.data().hasCostlyDeletes())
         || copy.importVersion() > copy.data().manifest().version();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Map;
 import keystone.node.replica.NodeSettings;
+import keystone.sim.cluster.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,23 @@ class FullRoomTest {
     offerFor(5);
     assertAllCommittedAreThere();
     assertThat(committed).isEqualTo(27 * WRITES_PER_SECOND);
+  }
+
+  @Test
+  void aNodeThatRestartsWithSwappedWritesGetsNoneRefused() {
+    calm = new CalmCluster(seed, 64, SMALL.withSwap(64 << 20));
+    offerFor(1);
+    calm.cluster.setBlobErrorRate(1);
+    offerFor(20);
+
+    Machine node = calm.cluster.storage().getFirst();
+    node.kill();
+    offerFor(1);
+    node.start();
+    offerFor(4);
+
+    assertAllCommittedAreThere();
+    assertThat(committed).isEqualTo(26 * WRITES_PER_SECOND);
   }
 
   @Test

@@ -26,6 +26,11 @@ public interface EntryWriter {
    */
   default void noteAllRows(long count) {}
 
+  /** How many terms it has drawn from the rows so far. Each costs about as much as a row does. */
+  default long terms() {
+    return 0;
+  }
+
   long memoryBytes();
 
   /**

@@ -225,7 +225,7 @@ final class IndexPass implements SegmentWriter.Listener {
     /** Returns false if it is left for another pass, or the node has no room for its file. */
     boolean begin() {
       if (output == null && !isLeft) {
-        isLeft = !context.claimIndexFile();
+        isLeft = !context.hasTimeFor(index) || !context.claimIndexFile();
         if (!isLeft) {
           BlobSink sink = context.newSink(readsKeys ? KeyTermFiles.SUFFIX : ".idx");
           InlineSink small = new InlineSink(sink, this::claimInlineRoom);
@@ -245,8 +245,11 @@ final class IndexPass implements SegmentWriter.Listener {
     void feed(Consumer<EntryWriter> rows) {
       if (begin()) {
         Output open = requireNonNull(output);
+        long termsBefore = open.entries.terms();
         rows.accept(open.entries);
-        if (!hold(open.entries.memoryBytes()) && !equals(protectedBuild)) {
+        context.indexedTerms((int) (open.entries.terms() - termsBefore));
+        boolean fits = hold(open.entries.memoryBytes()) || equals(protectedBuild);
+        if (!fits || !context.hasTimeFor(index)) {
           hold(0);
           context.abandonIndexFile(open.sink);
           output = null;

@@ -14,6 +14,7 @@ import keystone.blob.BlobException;
 import keystone.blob.Priority;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
@@ -40,6 +41,9 @@ public final class JobContext {
   /** A few seconds at a busy node's pace, which is all that a change of primary may undo. */
   private static final int WORK_BETWEEN_EDITS = 500_000;
 
+  /** About a quarter of a second. Writers wait for a flush, so the index job takes on any more. */
+  private static final int MOST_FLUSHED_TERMS = 500_000;
+
   final Tiers tiers;
   final Shapes shapes;
   final SegmentLimits limits;
@@ -65,6 +69,7 @@ public final class JobContext {
   private int namesUsed;
   private long workSincePause;
   private long work;
+  private long terms;
   private long fetchedBytes;
   private LongConsumer pace = _ -> {};
   private @Nullable Layer amended;
@@ -118,6 +123,16 @@ public final class JobContext {
 
   boolean hasRoomForIndexFile() {
     return indexRoom.hasRoom();
+  }
+
+  /** Whether it has the time to go on with an index's file. */
+  boolean hasTimeFor(Index index) {
+    return kind != JobKind.FLUSH || !index.type().hasTerms() || terms <= MOST_FLUSHED_TERMS;
+  }
+
+  void indexedTerms(int count) {
+    terms += count;
+    worked(count, 0);
   }
 
   boolean claimIndexFile() {

@@ -65,7 +65,9 @@ final class SegmentIndexer {
   }
 
   private List<Index> missing() {
-    return catalog.indexes().stream().filter(index -> !ref.isIndexedBy(index)).toList();
+    return catalog.indexes().stream()
+        .filter(index -> !ref.isIndexedBy(index) && context.hasTimeFor(index))
+        .toList();
   }
 
   private SegmentFooter footer() {

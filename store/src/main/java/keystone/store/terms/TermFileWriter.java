@@ -36,6 +36,7 @@ public final class TermFileWriter implements EntryWriter {
   private final ChunkEncoder encoder = new ChunkEncoder();
   private final VertexKey copiedVertex = new VertexKey();
   private int runCount;
+  private long termsOfEarlierRuns;
 
   // The run in hand.
   private final RowBuffer entries = new RowBuffer();
@@ -85,6 +86,11 @@ public final class TermFileWriter implements EntryWriter {
     }
   }
 
+  @Override
+  public long terms() {
+    return termsOfEarlierRuns + postings.terms();
+  }
+
   private long runBytes() {
     return entries.memoryBytes() + postings.memoryBytes();
   }
@@ -129,6 +135,7 @@ public final class TermFileWriter implements EntryWriter {
     runs.writeList(listed, TermFile.EntryPage::write);
     postings.write(pages::append, limits.blockBytes() / 2, runs);
     runCount++;
+    termsOfEarlierRuns += postings.terms();
     entries.clear();
     postings = new Postings.Builder(index.type(), properties);
   }
