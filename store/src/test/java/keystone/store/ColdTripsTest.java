@@ -80,7 +80,7 @@ final class ColdTripsTest {
   private final Graph whole = new Graph(1);
   private final Graph divided = new Graph(32);
 
-  private record Case(boolean edges, List<Filter> filters, int orderBy) {
+  record Case(boolean edges, List<Filter> filters, int orderBy) {
     ReadSpec with(Limit limit) {
       return edges
           ? new ReadSpec.EdgeScan(0, false, filters, limit, AMOUNTS)
