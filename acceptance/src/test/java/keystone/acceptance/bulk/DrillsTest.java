@@ -89,7 +89,8 @@ final class DrillsTest {
       BlobInfo object = objects(bucket, ".*/p2/.*\\.seg").getLast();
       byte[] bytes =
           bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.DURABILITY).join();
-      bucket.delete(object.name()).join();
+      // A missing object would be noticed before anything is staged.
+      bucket.put(object.name(), ByteBuffer.allocate(bytes.length), Priority.DURABILITY).join();
       assertThat(wider.run("restore", "--to-time=latest").exitCode()).isNotZero();
       List<BlobInfo> receipts = objects(bucket, ".*-made");
       String finished =

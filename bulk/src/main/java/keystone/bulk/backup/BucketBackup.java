@@ -134,7 +134,8 @@ public final class BucketBackup {
                 "the cluster did not keep the checkpoint '%s'. It may have only %d named ones, and a later run without --name replaces an earlier one's."
                     .formatted(checkpoint, Checkpoint.MAX_NAMED)));
     requireUnclaimed(backup, checkpoint);
-    Notice plan = new Notice(cluster.mark(), backup.objects.keySet());
+    Mark mark = cluster.mark();
+    Notice plan = new Notice(mark.office(), mark.version(), backup.objects.keySet());
     Copies.await(target.put(HistoryLayout.planOf(backup.name), plan.encode(), Priority.DURABILITY));
     return finish(checkpoint, backup, share, keep);
   }

@@ -21,6 +21,7 @@ import keystone.store.history.HistoryLayout.Entry;
 import keystone.store.history.Notice;
 import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
+import keystone.wire.directory.Mark;
 
 /**
  * One reading of a bucket of backups: every cluster's {@link Notice}s, and after them the
@@ -153,7 +154,7 @@ final class BucketContents {
             name,
             new Source(entry.layout().clusterId(), entry.layout().ownerEpoch()),
             description.version(),
-            plan == null ? null : plan.mark(),
+            plan == null ? null : new Mark(plan.office(), plan.version()),
             objects.keySet(),
             countLacking(objects) == 0,
             false));

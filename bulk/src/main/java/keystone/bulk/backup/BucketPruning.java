@@ -21,7 +21,6 @@ import keystone.store.history.HistoryLayout;
 import keystone.store.history.HistoryLayout.Entry;
 import keystone.store.history.Notice;
 import keystone.store.manifest.BucketLayout;
-import keystone.wire.directory.Mark;
 import keystone.wire.history.Checkpoint;
 
 /**
@@ -88,7 +87,7 @@ record BucketPruning(BlobStore bucket, Progress progress) {
     }
     if (doomed.isEmpty()) {
       givenUp.forEach(this::delete);
-    } else if (!remove(givenUp, doomed, cluster.mark())) {
+    } else if (!remove(givenUp, doomed)) {
       return;
     }
     before.removals().keySet().stream()
@@ -97,11 +96,11 @@ record BucketPruning(BlobStore bucket, Progress progress) {
   }
 
   /** Returns false if it has left some objects to the next run. */
-  private boolean remove(List<String> givenUp, Set<String> doomed, Mark mark) {
+  private boolean remove(List<String> givenUp, Set<String> doomed) {
     long endNanos = System.nanoTime() + LAPSE.toNanos() / 2;
     BooleanSupplier isInTime = () -> System.nanoTime() - endNanos < 0;
     String removal = HistoryLayout.removal(new SecureRandom().nextLong());
-    Copies.await(bucket.put(removal, new Notice(mark, doomed).encode(), Priority.DURABILITY));
+    Copies.await(bucket.put(removal, Notice.removal(doomed).encode(), Priority.DURABILITY));
     givenUp.forEach(this::delete);
     BucketContents now = new BucketContents(bucket);
     spare(doomed, now, now.series(), now.unfinished());

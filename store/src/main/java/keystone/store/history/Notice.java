@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.Set;
 import keystone.model.io.ByteReader;
 import keystone.model.io.Level;
-import keystone.wire.directory.Mark;
 import keystone.wire.history.Framed;
 
 /**
@@ -17,16 +16,20 @@ import keystone.wire.history.Framed;
  * int64 office, int64 version, list of object names
  * </pre>
  *
- * @param mark a point of the writer's history, at or after its backup. Its size is fixed, since
- *     each worker writes the plan again while others may read it
+ * @param office with the version, a mark of the directory's history at or after a plan's backup.
+ *     Its size is fixed, since each worker writes the plan again while others may read it
  */
-public record Notice(Mark mark, Set<String> objects) {
+public record Notice(long office, long version, Set<String> objects) {
   private static final int FORMAT = 1;
+
+  public static Notice removal(Set<String> objects) {
+    return new Notice(0, 0, objects);
+  }
 
   public static Notice decode(byte[] object, String name) {
     ByteReader in = Framed.open(object, name, FORMAT);
     return new Notice(
-        new Mark(in.readLong(), in.readLong()), new HashSet<>(in.readList(ByteReader::readString)));
+        in.readLong(), in.readLong(), new HashSet<>(in.readList(ByteReader::readString)));
   }
 
   public ByteBuffer encode() {
@@ -34,8 +37,8 @@ public record Notice(Mark mark, Set<String> objects) {
         FORMAT,
         Level.FIRST.number(),
         out -> {
-          out.writeLong(mark.office());
-          out.writeLong(mark.version());
+          out.writeLong(office);
+          out.writeLong(version);
           out.writeList(objects, (object, to) -> to.writeString(object));
         });
   }
