@@ -21,3 +21,6 @@ write of a unique value also reads it. Each read of entries now looks up its con
 
 **Test.** `AuditedAccessTest`. All three tests fail on 0.3.0, the first in 11 of its rows. With 50,000 real loops the staged delete took
 nearly three minutes in the simulator, so the test forces the stages.
+
+`LimitedUserTest` now also audits a random label, type or property, and denies it in the middle of a generated statement. If that changes
+the answer, there must have been a line, an open transaction must fail, and two batches must not differ.

@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -121,9 +120,10 @@ final class Exchange {
 
   private TransactionOptions options() {
     String mode =
-        String.valueOf(Objects.requireNonNullElse(fields.get("accessMode"), "write"))
-            .toLowerCase(Locale.ROOT);
-    if (!mode.equals("read") && !mode.equals("write")) {
+        Objects.requireNonNullElse(fields.get("accessMode"), "write") instanceof String given
+            ? given
+            : "";
+    if (!mode.equalsIgnoreCase("read") && !mode.equalsIgnoreCase("write")) {
       throw JsonReader.invalid("accessMode must be READ or WRITE");
     }
     long timeoutMillis =
@@ -135,7 +135,8 @@ final class Exchange {
                   : TimeUnit.SECONDS.toMillis(seconds);
           default -> throw JsonReader.invalid("maxExecutionTime must be a number of seconds");
         };
-    return new TransactionOptions(mode.equals("read"), timeoutMillis, values("txMetadata"));
+    return new TransactionOptions(
+        mode.equalsIgnoreCase("read"), timeoutMillis, values("txMetadata"));
   }
 
   Reply runAndCommit(Transaction transaction) {

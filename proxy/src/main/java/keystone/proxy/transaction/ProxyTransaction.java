@@ -2,12 +2,12 @@ package keystone.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
@@ -213,7 +213,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   /** A statement that could hold a password is withheld even from administrators. */
   private String shownText() {
-    String words = new StatementText(text).unescaped().toLowerCase(Locale.ROOT);
+    String words = Strings.lowerAscii(new StatementText(text).unescaped());
     return words.contains("setuser")
         ? "(changes a user)"
         : words.contains("password") ? redactedText : text;

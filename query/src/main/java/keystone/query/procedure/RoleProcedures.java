@@ -195,6 +195,7 @@ final class RoleProcedures {
 
   /** Throws if the lists among these arguments have too many combinations. */
   private static void requireFew(Call call, int... arguments) {
+    call.execution().checkpoint();
     long combinations = 1;
     for (int index : arguments) {
       combinations *= call.argument(index) instanceof List<?> list ? Math.max(1, list.size()) : 1;

@@ -89,6 +89,61 @@ final class LimitedUserTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whatDecidesAnAnswerIsAuditedAndItsDenialEndsTheWork(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    RandomRights rights =
+        seed % 2 == 0 ? new RandomRights(null, null) : RandomRights.limits(random);
+    load(whole, seed, rights, true);
+    RandomProbes probes = new RandomProbes(random, LABELS, LABELS, TYPES, TYPES, forbiddenIds());
+    RandomStatements plain = new RandomStatements(random, LABELS, TYPES, false);
+    Identity ana = userAfter(whole, rights.commands);
+    int decided = 0;
+    for (int i = 0; i < STATEMENTS / 4; i++) {
+      String text = i % 2 == 0 ? probes.read() : plain.read();
+      decided +=
+          new RandomDenial(random, whole, ana)
+                  .check(text, () -> rollingBack(whole, ana, List.of(text)))
+              ? 1
+              : 0;
+    }
+    assertThat(decided).isGreaterThan(5);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCheckpointFromBeforeAnyLabelsShowsNoMoreThanToday(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    RandomRights rights = RandomRights.privileges(random);
+    rights.commands.add(
+        "DENY %s ON GRAPH * NODES Flagged TO one"
+            .formatted(seed % 2 == 0 ? "TRAVERSE" : "READ {v, id}"));
+    CalmCluster cluster = SecuredCluster.withHistory();
+    load(cluster, seed, rights, true);
+    cluster.run(0, "MATCH (n:Flagged) REMOVE n:Flagged SET n.hit = 1");
+    cluster.run(0, "CALL keystone.checkpoint('plain')");
+    cluster.run(0, "MATCH (n {hit: 1}) SET n:Flagged");
+    Identity ana = userAfter(cluster, rights.commands);
+    TransactionOptions past =
+        new TransactionOptions(true, TransactionOptions.DEFAULT_TIMEOUT, Map.of("asOf", "plain"));
+
+    for (String text :
+        List.of(
+            "MATCH (n) UNWIND keys(n) + [''] AS key RETURN id(n), key",
+            "MATCH (a)-[e]->(b) RETURN id(a), id(e), id(b)",
+            "MATCH (n) WHERE n.v >= 0 RETURN id(n)",
+            "MATCH (n:Person) WHERE n.mail IN range(0, 11) RETURN id(n)",
+            "MATCH (n:Account) WHERE n.id IN range(0, 11) RETURN id(n)")) {
+      List<String> then =
+          cluster.await(cluster.start(0, ana, past, open -> rowsOf(open, List.of(text))));
+      assertThat(then)
+          .as("%s: %s", rights, text)
+          .contains("{}")
+          .isSubsetOf(rollingBack(cluster, ana, List.of(text)));
+    }
+  }
+
   private static Identity userAfter(CalmCluster cluster, List<String> commands) {
     cluster.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
     commands.forEach(command -> cluster.run(1, cluster.identityOf("root"), command));

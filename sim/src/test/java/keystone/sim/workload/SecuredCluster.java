@@ -11,14 +11,17 @@ import keystone.proxy.transaction.TransactionOptions;
 final class SecuredCluster {
   static final String PASSWORD = "'first-password'";
 
-  final CalmCluster cluster =
-      new CalmCluster(
-          2,
-          NodeSettings.tiny()
-              .with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2))));
+  final CalmCluster cluster = withHistory();
 
   SecuredCluster() {
     cluster.run(0, "CALL keystone.setUser('root', {password: " + PASSWORD + ", role: 'admin'})");
+  }
+
+  static CalmCluster withHistory() {
+    return new CalmCluster(
+        2,
+        NodeSettings.tiny()
+            .with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2))));
   }
 
   /** Runs statements as root, and returns the rows of the last. */

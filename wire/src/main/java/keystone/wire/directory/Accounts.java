@@ -2,6 +2,7 @@ package keystone.wire.directory;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -55,11 +56,23 @@ public final class Accounts {
   }
 
   public @Nullable User user(String name) {
-    return users.stream().filter(user -> user.name().equals(name)).findAny().orElse(null);
+    int at = positionOfUser(name);
+    return at < 0 ? null : users.get(at);
   }
 
   public @Nullable Team team(String name) {
-    return teams.stream().filter(team -> team.name().equals(name)).findAny().orElse(null);
+    int at = positionOfTeam(name);
+    return at < 0 ? null : teams.get(at);
+  }
+
+  private int positionOfUser(String name) {
+    return Collections.binarySearch(
+        users, new User(name, "", "", List.of()), Comparator.comparing(User::name));
+  }
+
+  private int positionOfTeam(String name) {
+    return Collections.binarySearch(
+        teams, Team.withDefaults(1, name), Comparator.comparing(Team::name));
   }
 
   /** Refuses it unless its user or team is as it was seen. */
@@ -106,7 +119,7 @@ public final class Accounts {
     if (!keepsName) {
       users.replaceAll(user ->
           role != null && user.roles().contains(name) ? user.withRole(role.name(), true) : user);
-      users.replaceAll(user -> user.withRole(name, false));
+      users.replaceAll(user -> user.roles().contains(name) ? user.withRole(name, false) : user);
     }
   }
 
@@ -117,7 +130,7 @@ public final class Accounts {
     }
     if (provider != null) {
       provider.roles().forEach(mapping -> existingRole(mapping.gives()));
-      provider.teamNames().forEach(this::requireTeam);
+      requireTeams(provider.teamNames().toList());
     }
     access = access.withProvider(change.name(), provider);
     requireRoom(access.providers().size(), MAX_PROVIDERS, "identity providers");
@@ -150,11 +163,13 @@ public final class Accounts {
         && !(mayRepeat && Objects.equals(current, change.user()))) {
       throw justChanged("user");
     }
-    users.remove(current);
+    if (current != null) {
+      users.remove(positionOfUser(change.name()));
+    }
     if (change.user() != null) {
       users.add(change.user());
       users.sort(Comparator.comparing(User::name));
-      requireTeam(change.user().team());
+      requireTeams(List.of(change.user().team()));
       change.user().roles().forEach(this::existingRole);
     }
     if (users.stream().noneMatch(user -> user.roles().contains(Role.ADMIN) && !user.suspended())) {
@@ -189,14 +204,19 @@ public final class Accounts {
     }
   }
 
-  private void requireTeam(String name) {
-    if (team(name) != null) {
-      return;
-    }
-    requireRoom(teams.size() + 1, MAX_TEAMS, "teams");
+  private void requireTeams(List<String> names) {
     BitSet taken = new BitSet();
-    teams.forEach(team -> taken.set(team.id()));
-    teams.add(Team.withDefaults(taken.nextClearBit(1), name));
-    teams.sort(Comparator.comparing(Team::name));
+    for (String name : names) {
+      int at = positionOfTeam(name);
+      if (at < 0) {
+        requireRoom(teams.size() + 1, MAX_TEAMS, "teams");
+        if (taken.isEmpty()) {
+          teams.forEach(team -> taken.set(team.id()));
+        }
+        int id = taken.nextClearBit(1);
+        taken.set(id);
+        teams.add(~at, Team.withDefaults(id, name));
+      }
+    }
   }
 }
