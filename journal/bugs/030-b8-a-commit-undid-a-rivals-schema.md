@@ -13,6 +13,9 @@
 `CatalogCommitTest` had a case that *required* the announced key to become a constraint. It now requires the failure, and the same constraint
 from the retry.
 
+**A mistake.** The first version of the import's undo asked for the format level by a call that blocks, on the loop that had to answer it. So a
+failed import that had made an index hung, with its label closed. It was landed before `RivalImportTest` had run, which then found it.
+
 **Cost.** An `import --from` counts the rows of each label or type that it adds a rule to. The parts that need level 2 are decisions of the
 directory's state machine, which a rolling upgrade cannot change earlier.
 

@@ -100,6 +100,7 @@ final class SchemaImport {
     if (equal.isEmpty()) {
       SchemaUndo.Subjects subjects = new SchemaUndo.Subjects(onEdges, own.subjects);
       long rows = session.call(subjects::count);
+      int level = session.level();
       int id =
           Math.toIntExact(
               change(
@@ -110,9 +111,7 @@ final class SchemaImport {
           subjects,
           rows,
           now ->
-              now.index(id) == null
-                  ? List.of()
-                  : SessionCommand.DropIndex.only(id, name, session.level()));
+              now.index(id) == null ? List.of() : SessionCommand.DropIndex.only(id, name, level));
       indexes++;
     }
   }
