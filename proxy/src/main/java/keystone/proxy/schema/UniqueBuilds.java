@@ -3,6 +3,7 @@ package keystone.proxy.schema;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.function.Function;
 import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
@@ -116,7 +117,9 @@ public final class UniqueBuilds {
   /** Does the slices of builds and deletions that no other proxy has taken. */
   public static void helpAny(Administration administration) {
     Catalog catalog = administration.image().catalog();
-    for (Unique unique : catalog.uniques()) {
+    // A constraint lets duplicates in until it is built, so clean-ups come last.
+    for (Unique unique :
+        catalog.uniques().stream().sorted(Comparator.comparing(Unique::isDropped)).toList()) {
       if (unique.isReady() || catalog.isClosed(unique.entryLabel())) {
         continue;
       }
