@@ -202,7 +202,7 @@ public final class Mutations {
 
   /** As for a vertex. */
   public void update(EdgeValue edge, PropertyMap patch, boolean replace) {
-    if (entities.isDeleted(edge)) {
+    if (entities.isDeleted(edge) || expired.wentWithAnEnd(edge)) {
       return;
     }
     PropertyMap before = entities.row(edge);

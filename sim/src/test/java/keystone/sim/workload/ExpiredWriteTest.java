@@ -49,6 +49,17 @@ final class ExpiredWriteTest {
     assertThat(cluster.run(1, STATE)).isEqualTo(deletion.startsWith(EXPIRE) ? "[0, 1]" : "[1, 2]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CREATE (:A {id: 1})"})
+  void norCanOneThatTheStatementsOwnCutoffHidFromTheDelete(String successor) {
+    cluster.run(
+        0,
+        "MATCH (a:A {id: 1})-[e]->() CALL keystone.expireBefore('T', 'ts', 150) DETACH DELETE a "
+            + successor
+            + " SET e.ts = 200");
+    assertThat(cluster.run(1, STATE)).startsWith("[0, ");
+  }
+
   @Test
   void twoMergesLeaveOneEdgeThoughItExpiresBetweenThem() {
     String merge = "MATCH (a:A {id: 1}), (b:A {id: 2}) MERGE (a)-[e:T]->(b) SET e.ts = 200";
