@@ -30,6 +30,7 @@ import keystone.sim.workload.Closures;
 import keystone.sim.workload.FeedFollower;
 import keystone.sim.workload.History;
 import keystone.sim.workload.Migrations;
+import keystone.sim.workload.Parcels;
 import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -130,6 +131,7 @@ public final class Run {
     cluster.machines().forEach(Machine::start);
     demand("every partition is placed", cluster::isFullyReplicated);
     demandOfAClient("the accounts are opened", Client::setUp);
+    demandOfAClient("the depot is opened", client -> new Parcels(client).setUp());
 
     if (feed != null) {
       demandOfAClient("the posts have a key", feed::setUp);
@@ -304,6 +306,8 @@ public final class Run {
     repeat(proxy, 3, () -> new Seating(client).doAnything());
     repeat(proxy, 20, () -> new Migrations(client).migrate());
     repeat(proxy, 20, new Closures(client)::closeAnyLabel);
+    repeat(proxy, 40, new Closures(client)::changeAKey);
+    repeat(proxy, 20, new Parcels(client)::sendOne);
     if (feed != null) {
       startFeedClients(proxy, feed);
     }

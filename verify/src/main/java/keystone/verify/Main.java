@@ -116,6 +116,16 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--imports", description = "Also import all the time, and kill some imports.")
   boolean imports;
 
+  // Checks writes against changes of the catalog. It is off because releases up to 0.3.0 fail it,
+  // and an upgrade runs those. Turn it on after a change to commits, fences or the schema, and
+  // before a release. What it adds was not measured. See
+  // journal/bugs/030-fault-tests-of-the-catalog.md.
+  @Option(
+      names = "--catalog",
+      description =
+          "Also change the schema, roles and expiry all the time, beside open writes and within them.")
+  boolean catalog;
+
   // Checks that the change feed misses nothing. It is off because the feed is, in a new cluster.
   // Turn it
   // on after a change to the feed or the archive, and before a release. See journal/change-feed.md.
@@ -285,6 +295,9 @@ public final class Main implements Callable<Integer> {
       Workload workload = new Workload(proxies, recorder, seed, clients);
       workload.start(rate, !noIndexes, planned);
       try {
+        if (catalog) {
+          workload.startParcels();
+        }
         underLoad.run(proxies, workload, Instant.now().plusSeconds(seconds));
       } finally {
         workload.stop();

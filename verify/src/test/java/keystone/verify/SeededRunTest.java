@@ -43,6 +43,7 @@ class SeededRunTest {
                 "--rate=200",
                 "--imports",
                 "--feed",
+                "--catalog",
                 faults,
                 "--dir=" + folder))
         .isZero();

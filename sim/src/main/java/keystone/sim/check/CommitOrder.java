@@ -10,6 +10,7 @@ import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.change.Change;
+import keystone.sim.workload.Parcels;
 import keystone.sim.workload.Write;
 import keystone.wire.Message;
 import keystone.wire.storage.Prepare;
@@ -58,7 +59,8 @@ public final class CommitOrder {
   /** An expiry takes effect where its cutoff, which gives away its number, enters the catalog. */
   void onCatalog(Catalog before, Catalog after) {
     for (Expiry expiry : after.expiries()) {
-      if (!before.expiries().contains(expiry)) {
+      if (!before.expiries().contains(expiry)
+          && !after.types().name(expiry.type()).equals(Parcels.EXPIRING)) {
         long operation = expiry.integersBefore() + Write.KEPT_OPERATIONS;
         TransactionId id = new TransactionId(0, operation);
         commits.put(id, new Commit(after.version(), id, operation));

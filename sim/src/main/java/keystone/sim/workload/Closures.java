@@ -32,6 +32,14 @@ public record Closures(Client client) {
     }
   }
 
+  /** A key that is dropped concerns every blind write. */
+  public void changeAKey() {
+    client.administer(
+        client.random().nextBoolean()
+            ? "CREATE CONSTRAINT spare IF NOT EXISTS FOR (n:Spare) REQUIRE n.id IS UNIQUE"
+            : "DROP CONSTRAINT spare IF EXISTS");
+  }
+
   /** Closes so many types that do not exist, and opens them all in one entry of the log. */
   static void raiseTogether(Administration administration, int rises) {
     List<Catalog.Fence> fences = new ArrayList<>();

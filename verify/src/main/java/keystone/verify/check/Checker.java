@@ -23,6 +23,7 @@ import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Event.Reply;
 import keystone.verify.record.Event.Step;
 import keystone.verify.record.Operation;
+import keystone.verify.record.Parcel;
 import keystone.verify.record.Promise;
 import keystone.verify.record.Write;
 
@@ -45,6 +46,7 @@ public final class Checker implements Consumer<Event> {
   private final ClaimCheck claims;
   private final LeaseCheck leases;
   private final BadgeCheck badges;
+  private final ParcelCheck parcels;
   private final ServiceCheck service;
   private final Map<Long, Open> open = new HashMap<>();
   private final Map<Integer, GroupHistory> live = new HashMap<>();
@@ -60,6 +62,7 @@ public final class Checker implements Consumer<Event> {
     this.claims = new ClaimCheck(verdict);
     this.leases = new LeaseCheck(verdict);
     this.badges = new BadgeCheck(verdict);
+    this.parcels = new ParcelCheck(verdict);
     this.gauges = new GaugeCheck(verdict);
     this.service = new ServiceCheck(verdict);
   }
@@ -133,6 +136,7 @@ public final class Checker implements Consumer<Event> {
         switch (operation) {
           case Operation.Census _ -> census.floor();
           case Operation.Stock _ -> lots.floor();
+          case Parcel parcel -> parcels.sent(parcel);
           default -> new BitSet(0);
         };
     open.put(id, new Open(operation, floors, listed, gauges.floor(), readingBack));
@@ -174,6 +178,7 @@ public final class Checker implements Consumer<Event> {
       }
       case Operation.OnLeases onLeases -> leases.ended(onLeases, reply);
       case Badge badge -> badges.ended(badge, reply);
+      case Parcel parcel -> parcels.ended(parcel, reply, request.listed());
       case Operation.Schema _, Operation.OpenLot _ -> {}
     }
   }

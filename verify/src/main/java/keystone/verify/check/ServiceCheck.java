@@ -15,6 +15,7 @@ import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Operation;
+import keystone.verify.record.Parcel;
 import keystone.verify.record.Write;
 import org.jspecify.annotations.Nullable;
 
@@ -157,6 +158,7 @@ final class ServiceCheck {
   private static int allowedSeconds(Operation operation) {
     return switch (operation) {
       case Operation.Import _ -> Integer.MAX_VALUE;
+      case Parcel.SendParcel send -> ANSWER_SECONDS + send.heldSeconds();
       case Operation.Audit audit ->
           switch (audit.way()) {
             case AT_ONCE, HELD -> ANSWER_SECONDS + audit.seconds();

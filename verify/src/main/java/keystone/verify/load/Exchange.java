@@ -19,6 +19,7 @@ import keystone.verify.record.Event.Step;
 import keystone.verify.record.Gauges;
 import keystone.verify.record.Layout;
 import keystone.verify.record.Operation;
+import keystone.verify.record.Parcel;
 import keystone.verify.record.Write;
 import org.neo4j.driver.AccessMode;
 import org.neo4j.driver.Driver;
@@ -57,6 +58,7 @@ final class Exchange {
         case Write write -> write(session, write);
         case Claim claim -> claim(session, claim);
         case Badge badge -> onBadges(session, badge);
+        case Parcel parcel -> onParcels(session, parcel);
         case Operation.Repeat repeat -> write(session, repeat.write());
         case Operation.Read read -> read(session, read);
         case Operation.Turn turn -> {
@@ -179,6 +181,28 @@ final class Exchange {
               results.put(Step.SCANNED, rows(tx, BadgeStatements.SCANNED));
               results.put(Step.ENTRIES, rows(tx, BadgeStatements.ENTRIES));
             });
+      }
+    }
+  }
+
+  private void onParcels(Session session, Parcel operation) {
+    switch (operation) {
+      case Parcel.SendParcel send -> {
+        parameters.put("serial", send.serial());
+        explicit(
+            session,
+            tx -> {
+              ParcelStatements.of(send).forEach(statement -> rows(tx, statement));
+              hold(send.heldSeconds());
+            });
+      }
+      case Parcel.Reform reform -> {
+        parameters.put("turn", reform.turn());
+        autoCommit(session, ParcelStatements.of(reform));
+      }
+      case Parcel.TraceParcels trace -> {
+        parameters.putAll(Map.of("from", trace.from(), "to", trace.to()));
+        compare(session, ParcelStatements.SOUGHT, ParcelStatements.SCANNED);
       }
     }
   }

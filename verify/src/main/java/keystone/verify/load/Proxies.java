@@ -82,9 +82,12 @@ public final class Proxies implements AutoCloseable {
             ClaimStatements.SET_UP,
             LeaseStatements.SET_UP,
             BadgeStatements.SET_UP)
-        .flatMap(List::stream)
-        .map(statement -> statement.replace("#", suffix))
-        .forEach(statement -> drivers.getFirst().getFirst().executableQuery(statement).execute());
+        .forEach(this::setUp);
+  }
+
+  void setUp(List<String> statements) {
+    statements.forEach(statement ->
+        drivers.getFirst().getFirst().executableQuery(statement.replace("#", suffix)).execute());
   }
 
   Event.Reply send(int proxy, Operation operation) throws InterruptedException {

@@ -31,6 +31,8 @@ public final class Workload {
   private static final Duration BETWEEN_STOCKS = Duration.ofMillis(40);
   private static final Duration BETWEEN_LEASES = Duration.ofMillis(50);
   private static final Duration BETWEEN_CLAIMS = Duration.ofMillis(80);
+  private static final Duration BETWEEN_REFORMS = Duration.ofSeconds(1);
+  private static final int SENDERS = 4;
   private static final int CLAIMANTS_PER_PROXY = 2;
   private static final int WRITES_FOR_PROGRESS = 5;
   private static final int READ_BACK_GROUPS = 16;
@@ -48,6 +50,7 @@ public final class Workload {
   private final Auditor auditor;
   private final Warehouse warehouse;
   private final BadgeOffice badges;
+  private final PostOffice post;
   private final int clients;
   private final AtomicLongArray acknowledged;
   private final List<Thread> threads = new ArrayList<>();
@@ -61,6 +64,7 @@ public final class Workload {
     this.auditor = new Auditor(seed, generator);
     this.warehouse = new Warehouse(proxies, seed);
     this.badges = new BadgeOffice(proxies, seed);
+    this.post = new PostOffice(seed);
     this.clients = clients;
     this.acknowledged = new AtomicLongArray(clients);
   }
@@ -120,6 +124,18 @@ public final class Workload {
       operations.add(new Operation.Repeat(keyed));
     }
     return operations;
+  }
+
+  /** Changes the catalog in every way, beside writes that stay open and within writes. */
+  public void startParcels() {
+    proxies.setUp(ParcelStatements.SET_UP);
+    for (int i = 0; i < SENDERS; i++) {
+      int sender = i;
+      spawn(() ->
+          repeat(sender / 2 % proxies.count(), () -> post.nextParcel(sender), BETWEEN_CLAIMS));
+    }
+    spawn(() -> repeat(0, post::nextReform, BETWEEN_REFORMS));
+    spawn(() -> repeat(proxies.count() - 1, post::nextTrace, BETWEEN_READINGS));
   }
 
   /** Imports until the load stops, and after that until one has worked. */

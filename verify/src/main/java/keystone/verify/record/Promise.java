@@ -27,6 +27,7 @@ public enum Promise {
   INDEX("an index answers as a scan does"),
   UNIQUE(
       "a unique constraint admits no duplicate, refuses nothing else, and answers as a scan does"),
+  CATALOG("a write commits exactly, beside a change of the catalog or across one"),
   ERRORS("every error is retryable, or says that the outcome is unknown"),
   SEAMLESS("rolling restarts and moves cause no error"),
   NO_CRASH("no process ends unless it is killed"),
