@@ -58,7 +58,9 @@ import keystone.wire.history.HistoryRequest;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.PinnedManifests;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,19 +76,21 @@ final class RebuildTest {
   private final Simulation simulation = new Simulation(1);
   private final Observer observer = Observer.withoutChecks();
   private final List<Statements> proxies = new ArrayList<>();
-  private final SimCluster cluster =
-      new SimCluster(
-          simulation,
-          new Scenario(5, 0, PARTITIONS, 2, false, List.of()),
-          NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)),
-          observer,
-          (process, database) -> proxies.add(new Statements(process, database)));
   private final SimProcess operator = simulation.newProcess("operator");
   private BiPredicate<String, Message> isLost = (_, _) -> false;
+  private SimCluster cluster;
   private List<Machine> victims = List.of();
 
   @BeforeEach
-  void writeAndArchive() {
+  void writeAndArchive(TestInfo test) {
+    cluster =
+        new SimCluster(
+            simulation,
+            new Scenario(
+                test.getTags().contains("wide") ? 12 : 5, 0, PARTITIONS, 2, false, List.of()),
+            NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)),
+            observer,
+            (process, database) -> proxies.add(new Statements(process, database)));
     simulation.network().setTap((from, _, message) -> !isLost.test(from, message));
     cluster.machines().forEach(Machine::start);
     simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 2, LIMIT);
@@ -283,6 +287,33 @@ final class RebuildTest {
             .map(copy -> observer.image().node(copy.node()).name())
             .toList();
     return cluster.storage().stream().filter(node -> names.contains(node.name())).toList();
+  }
+
+  /** Among many nodes, some locators keep their arcs, and so have no other cause to gather. */
+  @Test
+  @Tag("wide")
+  void lookupsFindTheValuesThatComeBack() {
+    run("MATCH (a:A) SET a.code = a.id");
+    simulation.runFor(Duration.ofSeconds(5));
+    isLost = (_, message) -> message instanceof ShardOrder;
+    // Until merges have dropped the old values.
+    for (int round = 0; round < 10; round++) {
+      run("MATCH (a:A) SET a.code = a.id + 1000");
+      link(3);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    run("CREATE INDEX codes FOR (a:A) ON (a.code)");
+    run("CALL db.awaitIndexes()");
+    simulation.runFor(Duration.ofSeconds(5));
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+    Rebuild rebuild = newRebuild();
+    apply(rebuild, await(rebuild::plan).orElseThrow());
+
+    assertThat(run("MATCH (a:A) WHERE a.code + 0 < 1000 RETURN a.code"))
+        .isNotEmpty()
+        .allSatisfy(code ->
+            assertThat(run("MATCH (a:A {code: " + code + "}) RETURN a.id")).containsExactly(code));
   }
 
   private static Set<Object> mix(
