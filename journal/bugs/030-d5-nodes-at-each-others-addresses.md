@@ -19,3 +19,6 @@ The frame is always written at level 2. Release 0.3.0 passes over frames of a le
 ## Test
 
 `NettyNetworkTest.aNameThatStillLeadsToAnotherProcessIsLookedUpAgain`.
+
+On real processes, with all six nodes at each other's addresses and names 8 s late, 0.3.0 still failed 24 of 24 writes 51 s after the names
+were right. With the fix nothing failed at the first look, after 10 s. With only two nodes swapped, my one run of 0.3.0 did not show the bug.
