@@ -31,7 +31,8 @@ record HistoryUploads(Loop loop, BlobStore blobs) {
   }
 
   ChangeFileRef put(HistoryLayout layout, ChangeFile file, long after, long through) {
-    return file.ref(
-        put(nonce -> layout.changes(after, through, nonce), file.bytes()), after, through);
+    ByteBuffer bytes = file.encode();
+    int sizeBytes = bytes.remaining();
+    return file.ref(put(nonce -> layout.changes(after, through, nonce), bytes), sizeBytes, after, through);
   }
 }

@@ -70,7 +70,7 @@ final class ShardWriter {
       if (!left.cursors.isEmpty()) {
         waiting.add(left);
       }
-      if (file.sizeBytes() >= fileBytes) {
+      if (file.heldBytes() >= fileBytes) {
         upload();
       }
     }

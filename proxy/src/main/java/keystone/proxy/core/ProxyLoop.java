@@ -84,7 +84,7 @@ public final class ProxyLoop implements Database {
         new ManagementServices(
             loop,
             directory,
-            new ArchiveLinks(loop, network, directory),
+            new ArchiveLinks(loop, network, directory, process.memory()),
             this::administer,
             refresher,
             process.activity(),

@@ -1,5 +1,6 @@
 package keystone.proxy.feed;
 
+import keystone.proxy.admission.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,12 @@ public final class ArchiveLinks {
   private final Loop loop;
   private final Network network;
   private final DirectoryAccess directory;
+  private final MemoryBudget memory;
   private final Map<Address, Network.Link> links = new HashMap<>();
   private final Calls<ReadArchive.Reply> calls;
 
-  public ArchiveLinks(Loop loop, Network network, DirectoryAccess directory) {
+  public ArchiveLinks(Loop loop, Network network, DirectoryAccess directory, MemoryBudget memory) {
+    this.memory = memory;
     this.loop = loop;
     this.network = network;
     this.directory = directory;
@@ -55,6 +58,11 @@ public final class ArchiveLinks {
             Optional.ofNullable(reply)
                 .filter(answer -> answer.status() == ShardOrder.Status.DONE)
                 .map(ReadArchive.Reply::bytes));
+  }
+
+  /** The proxy's, which what is fetched counts against. */
+  MemoryBudget memory() {
+    return memory;
   }
 
   Loop loop() {

@@ -1,8 +1,8 @@
 package keystone.proxy.feed;
 
+import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import keystone.directory.client.NodeAgent;
@@ -15,9 +15,8 @@ import keystone.wire.history.EpochLinks;
 /**
  * Finds and fetches the archive's logged epochs for one query (D4). Its methods block the fiber.
  */
-final class ArchiveReader {
-  private static final int PIECE_BYTES = 1 << 20;
-  private static final int PIECES_AT_ONCE = 16;
+final class ArchiveReader implements FeedFile.Store {
+  static final int PIECE_BYTES = 1 << 20;
 
   private final ArchiveLinks links;
   private final Lifeline lifeline;
@@ -26,8 +25,8 @@ final class ArchiveReader {
   /** The way back from a frontier. Those that have been passed are dropped. */
   private final ArrayDeque<Epoch> path = new ArrayDeque<>();
 
-  /** An object whose first piece has been asked for. */
-  record Fetch(String name, int sizeBytes, CompletableFuture<Optional<byte[]>> firstPiece) {}
+  /** Part of an object, whose first piece has been asked for. */
+  private record Fetch(String name, int offset, int sizeBytes, CompletableFuture<Optional<byte[]>> firstPiece) {}
 
   /** What runs after a failed read throws if there is no point in another. */
   ArchiveReader(ArchiveLinks links, Lifeline lifeline, Runnable afterFailure) {
@@ -41,23 +40,18 @@ final class ArchiveReader {
     path.removeIf(epoch -> epoch.through() < version);
     while (path.isEmpty() || path.getLast().after() >= version) {
       EpochLinks.Link link = path.isEmpty() ? latest : path.getLast().links().towards(version);
-      path.add(Epoch.decode(finish(start(link.header(), link.sizeBytes())), link.header()));
+      path.add(Epoch.decode(start(link.header(), 0, link.sizeBytes()).get(), link.header()));
     }
     return path.getLast();
   }
 
-  /** Whether another fetch may be started beside these. */
-  static boolean hasRoomBeside(Collection<Fetch> started) {
-    return started.size() < PIECES_AT_ONCE
-        && started.stream().mapToLong(Fetch::sizeBytes).sum() < PIECE_BYTES;
+  @Override
+  public Supplier<byte[]> start(String name, int offset, int sizeBytes) {
+    Fetch fetch = new Fetch(name, offset, sizeBytes, links.read(name, offset, Math.min(sizeBytes, PIECE_BYTES), lifeline));
+    return () -> finish(fetch);
   }
 
-  Fetch start(String name, int sizeBytes) {
-    return new Fetch(
-        name, sizeBytes, links.read(name, 0, Math.min(sizeBytes, PIECE_BYTES), lifeline));
-  }
-
-  byte[] finish(Fetch fetch) {
+  private byte[] finish(Fetch fetch) {
     ByteBuffer object = ByteBuffer.allocate(fetch.sizeBytes);
     long sinceNanos = nowNanos();
     for (CompletableFuture<Optional<byte[]>> piece = fetch.firstPiece; ; ) {
@@ -76,7 +70,7 @@ final class ArchiveReader {
       }
       piece =
           links.read(
-              fetch.name, object.position(), Math.min(object.remaining(), PIECE_BYTES), lifeline);
+              fetch.name, fetch.offset + object.position(), Math.min(object.remaining(), PIECE_BYTES), lifeline);
     }
   }
 

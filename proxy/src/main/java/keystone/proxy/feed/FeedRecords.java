@@ -22,32 +22,25 @@ import org.jspecify.annotations.Nullable;
 
 /** One query's walk through a shard's records, in order. Its methods block the fiber. */
 final class FeedRecords implements AutoCloseable {
-  private static final long WINDOW_BYTES = 8 << 20;
-
   private final FeedAccess access;
   private final ArchiveReader archive;
-  private final FeedKey start;
-  private final int firstPartition;
-  private final int lastPartition;
-  private final Map<ChangeFileRef, ArchiveReader.Fetch> ahead = new HashMap<>();
+  private final FeedMemory memory;
+  private final FeedRange wanted;
   private final PriorityQueue<FeedRecord> expiries =
       new PriorityQueue<>(Comparator.comparing(FeedRecord::key));
   private HistoryReply directory;
   private @Nullable EpochMerge merge;
   private @Nullable FeedRecord merged;
-  private long chargedBytes;
 
   /** The versions being merged are those after the one, and through the other. */
   private long after;
 
   private long through;
 
-  /** It gives the records after a place, and first the origin of that place's transaction. */
   FeedRecords(FeedAccess access, FeedKey start, int firstPartition, int lastPartition) {
     this.access = access;
-    this.start = start;
-    this.firstPartition = firstPartition;
-    this.lastPartition = lastPartition;
+    memory = new FeedMemory(access);
+    wanted = new FeedRange(start, firstPartition, lastPartition);
     through = start.passedVersion();
     directory = access.lookFrom(through);
     archive = new ArchiveReader(access.links(), access.lifeline(), () -> access.lookFrom(after));
@@ -58,8 +51,7 @@ final class FeedRecords implements AutoCloseable {
     while (true) {
       access.checkpoint().run();
       if (merged == null && merge != null) {
-        merged = merge.next();
-        chargeUpTo(merge.heldBytes());
+        merged = memory.nextOf(merge);
       }
       FeedRecord record = merged;
       if (!expiries.isEmpty()
@@ -76,8 +68,7 @@ final class FeedRecords implements AutoCloseable {
 
   @Override
   public void close() {
-    access.charge().accept(-chargedBytes);
-    chargedBytes = 0;
+    memory.close();
   }
 
   private boolean awaitEpoch() {
@@ -95,19 +86,19 @@ final class FeedRecords implements AutoCloseable {
 
   private void open(Epoch epoch) {
     through = epoch.through();
-    ahead.clear();
     merge =
         new EpochMerge(
             epoch.files().stream()
-                .filter(file ->
-                    file.overlaps(after, through)
-                        && file.firstPartition() <= lastPartition
-                        && file.lastPartition() >= firstPartition)
+                .filter(file -> file.overlaps(after, through) && wanted.sharesAPartitionWith(file))
+                .map(file -> file.within(after, through))
                 .toList(),
-            this::read,
-            FeedKey.endOf(after),
-            this::isWanted,
-            WINDOW_BYTES);
+            archive,
+            wanted,
+            memory.windowBytes(),
+            bytes -> {
+              access.checkpoint().run();
+              memory.hold(bytes);
+            });
     // A catalog always has each type's latest cutoffs, which take in any that it has forgotten.
     for (TimeProperty time :
         Objects.requireNonNullElse(epoch.catalog(), Catalog.EMPTY).timeProperties()) {
@@ -115,45 +106,12 @@ final class FeedRecords implements AutoCloseable {
         FeedRecord expiry =
             FeedRecord.of(
                 FeedKey.ofExpiry(step.version(), time.type()),
-                firstPartition,
+                wanted.firstPartition(),
                 step.expiry()::write);
-        if (step.version() > after && isWanted(expiry)) {
+        if (step.version() > after && wanted.includes(expiry)) {
           expiries.add(expiry);
         }
       }
-    }
-  }
-
-  private boolean isWanted(FeedRecord record) {
-    return record.partition() >= firstPartition
-        && record.partition() <= lastPartition
-        && (record.key().compareTo(start) > 0 || record.key().equals(start.origin()));
-  }
-
-  private void read(ChangeFileRef file, List<ChangeFileRef> next, Consumer<FeedRecord> sink) {
-    ArchiveReader.Fetch fetch = prefetch(file);
-    for (int at = 0; at < next.size() && ArchiveReader.hasRoomBeside(ahead.values()); at++) {
-      prefetch(next.get(at));
-    }
-    ahead.remove(file);
-    chargeUpTo(requireNonNull(merge).heldBytes() + file.sizeBytes());
-    ChangeFile.readFeed(
-        file,
-        archive.finish(fetch),
-        record -> {
-          access.checkpoint().run();
-          sink.accept(record);
-        });
-  }
-
-  private ArchiveReader.Fetch prefetch(ChangeFileRef file) {
-    return ahead.computeIfAbsent(file, _ -> archive.start(file.name(), file.sizeBytes()));
-  }
-
-  private void chargeUpTo(long bytes) {
-    if (bytes > chargedBytes) {
-      access.charge().accept(bytes - chargedBytes);
-      chargedBytes = bytes;
     }
   }
 }

@@ -1,5 +1,6 @@
 package keystone.wire.history;
 
+import java.util.Comparator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,7 +17,9 @@ import keystone.model.io.ByteWriter;
 /**
  * An object of committed transactions: a shard's part of an epoch, or a spill. A section of commits
  * holds whole versions of one partition, in the order of (version, transaction id, part). One for
- * the change feed holds {@link FeedRecord}s in any order.
+ * the change feed holds {@link FeedRecord}s. A file that has any starts with a section whose one
+ * record is their index, and then has them in the order of their keys, a section for each {@link
+ * FeedBlock}. Release 0.3.0 wrote them anywhere and in any order, and passes over an index.
  *
  * <pre>
  * file    = byte format, section...
@@ -31,17 +34,30 @@ import keystone.model.io.ByteWriter;
 public final class ChangeFile {
   private static final int FORMAT = 2;
 
-  private final ByteWriter out = new ByteWriter();
+  /** A reader holds a block of each file that overlaps its place. */
+  private static final int BLOCK_HELD_BYTES = 16 << 10;
+
+  private final ByteWriter commits = new ByteWriter();
+  private final List<FeedRecord> records = new ArrayList<>();
   private final BitSet partitions = new BitSet();
+  private int recordBytes;
 
   /** One prepare of a committed transaction. */
   public record Part(int partition, long version, TransactionId id, List<Change> changes) {}
 
   private record Section(boolean isFeed, int partition, ByteReader contents) {}
 
-  /** Starts an empty one. */
-  public ChangeFile() {
-    out.writeByte(FORMAT);
+  /** What the start of a section says of all of it. */
+  public record Extent(boolean isFeed, int sizeBytes) {
+    public static final int MAX_HEAD_BYTES = 15;
+
+    public static Extent read(ByteReader in) {
+      int start = in.skip(Integer.BYTES);
+      boolean isFeed = in.readBoolean();
+      var _ = in.readVarInt();
+      int contentBytes = in.readVarInt();
+      return new Extent(isFeed, in.position() - start + contentBytes);
+    }
   }
 
   /** Encodes one part of a section. */
@@ -53,27 +69,21 @@ public final class ChangeFile {
   }
 
   public void add(int partition, ChangesReply.Chunk chunk) {
-    addSection(false, partition, chunk.commits());
+    if (chunk.commits().length > 0) {
+      writeSection(false, partition, chunk.commits(), commits);
+      partitions.set(partition);
+    }
     addFeedRecords(partition, chunk.feedRecords());
   }
 
   /** Takes them encoded, from the partition that made them. */
-  public void addFeedRecords(int partition, byte[] records) {
-    addSection(true, partition, records);
-    for (ByteReader in = new ByteReader(records); in.remaining() > 0; ) {
-      partitions.set(FeedRecord.read(in).partition());
-    }
-  }
-
-  private void addSection(boolean isFeed, int partition, byte[] section) {
-    if (section.length > 0) {
-      out.writeInt(0);
-      int start = out.size();
-      out.writeBoolean(isFeed);
-      out.writeVarInt(partition);
-      out.writeBytes(section);
-      out.setInt(start - Integer.BYTES, checksum(out.array(), start, out.size()));
+  public void addFeedRecords(int partition, byte[] encoded) {
+    for (ByteReader in = new ByteReader(encoded); in.remaining() > 0; ) {
+      FeedRecord record = FeedRecord.read(in);
+      records.add(record);
+      recordBytes += record.heldBytes();
       partitions.set(partition);
+      partitions.set(record.partition());
     }
   }
 
@@ -85,17 +95,59 @@ public final class ChangeFile {
     return partitions.get(partition);
   }
 
-  public int sizeBytes() {
-    return out.size();
+  /** The memory that it takes. */
+  public int heldBytes() {
+    return commits.size() + recordBytes;
   }
 
-  public ByteBuffer bytes() {
+  public ByteBuffer encode() {
+    ByteWriter out = new ByteWriter();
+    out.writeByte(FORMAT);
+    if (!records.isEmpty()) {
+      writeRecords(out);
+    }
+    out.writeRaw(commits.array(), 0, commits.size());
     return out.buffer();
   }
 
-  public ChangeFileRef ref(String name, long after, long through) {
+  public ChangeFileRef ref(String name, int sizeBytes, long after, long through) {
     return new ChangeFileRef(
-        name, out.size(), partitions.nextSetBit(0), partitions.length() - 1, after, through);
+        name, sizeBytes, partitions.nextSetBit(0), partitions.length() - 1, after, through);
+  }
+
+  /** Records with one key, which are a transaction's origins, stay in one block. */
+  private void writeRecords(ByteWriter out) {
+    records.sort(Comparator.comparing(FeedRecord::key));
+    ByteWriter index = new ByteWriter();
+    ByteWriter blocks = new ByteWriter();
+    for (int from = 0, to = 0; from < records.size(); from = to) {
+      int heldBytes = 0;
+      while (to < records.size()
+          && (heldBytes < BLOCK_HELD_BYTES
+              || records.get(to).key().equals(records.get(to - 1).key()))) {
+        heldBytes += records.get(to++).heldBytes();
+      }
+      int offset = blocks.size();
+      writeSection(records.subList(from, to), blocks);
+      FeedBlock.writeEntry(records.get(from).key(), blocks.size() - offset, heldBytes, index);
+    }
+    writeSection(List.of(new FeedRecord(FeedBlock.INDEX, 0, index.toArray())), out);
+    out.writeRaw(blocks.array(), 0, blocks.size());
+  }
+
+  private static void writeSection(List<FeedRecord> records, ByteWriter out) {
+    ByteWriter contents = new ByteWriter();
+    records.forEach(record -> record.write(contents));
+    writeSection(true, 0, contents.toArray(), out);
+  }
+
+  private static void writeSection(boolean isFeed, int partition, byte[] contents, ByteWriter out) {
+    out.writeInt(0);
+    int start = out.size();
+    out.writeBoolean(isFeed);
+    out.writeVarInt(partition);
+    out.writeBytes(contents);
+    out.setInt(start - Integer.BYTES, checksum(out.array(), start, out.size()));
   }
 
   /**
@@ -116,15 +168,15 @@ public final class ChangeFile {
     }
   }
 
-  /** The same for the records of the change feed. */
-  public static void readFeed(ChangeFileRef ref, byte[] object, Consumer<FeedRecord> sink) {
-    for (Section section : sections(ref.name(), object)) {
-      while (section.isFeed && section.contents.remaining() > 0) {
-        FeedRecord record = FeedRecord.read(section.contents);
-        if (ref.covers(record.key().version())) {
-          sink.accept(record);
-        }
-      }
+  /** Reads a file's first byte. */
+  public static boolean mayHaveFeed(String name, ByteReader in) {
+    return in.readFormat(name, FORMAT) >= 2;
+  }
+
+  /** Checks and decodes one section of feed records. */
+  public static void readFeed(String name, ByteReader section, Consumer<FeedRecord> sink) {
+    for (ByteReader in = readSection(name, FORMAT, section).contents; in.remaining() > 0; ) {
+      sink.accept(FeedRecord.read(in));
     }
   }
 
@@ -156,18 +208,22 @@ public final class ChangeFile {
     ByteReader in = new ByteReader(object);
     int format = in.readFormat(name, FORMAT);
     while (in.remaining() > 0) {
-      int checksum = in.readInt();
-      int start = in.position();
-      boolean isFeed = format >= 2 && in.readBoolean();
-      int partition = in.readVarInt();
-      int sizeBytes = in.readVarInt();
-      sections.add(
-          new Section(isFeed, partition, new ByteReader(object, in.skip(sizeBytes), sizeBytes)));
-      if (checksum != checksum(object, start, in.position())) {
-        throw Framed.damaged(name);
-      }
+      sections.add(readSection(name, format, in));
     }
     return sections;
+  }
+
+  private static Section readSection(String name, int format, ByteReader in) {
+    int checksum = in.readInt();
+    int start = in.position();
+    boolean isFeed = format >= 2 && in.readBoolean();
+    int partition = in.readVarInt();
+    int sizeBytes = in.readVarInt();
+    ByteReader contents = new ByteReader(in.array(), in.skip(sizeBytes), sizeBytes);
+    if (checksum != checksum(in.array(), start, in.position())) {
+      throw Framed.damaged(name);
+    }
+    return new Section(isFeed, partition, contents);
   }
 
   private static ByteReader readPrepare(ByteReader section) {

@@ -16,7 +16,7 @@ public record ChangeFileRef(
     return Math.max(after, otherAfter) < Math.min(through, otherThrough);
   }
 
-  boolean covers(long version) {
+  public boolean covers(long version) {
     return version > after && version <= through;
   }
 

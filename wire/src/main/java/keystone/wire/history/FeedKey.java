@@ -14,6 +14,8 @@ public record FeedKey(long version, TransactionId transaction, Kind kind, long o
   /** Stands for the directory's own changes, which follow the commits of their version. */
   private static final TransactionId LAST = new TransactionId(Long.MAX_VALUE, 0);
 
+  public static final FeedKey PAST_ALL = endOf(Long.MAX_VALUE);
+
   /** In an order in which a consumer can apply them. The ordinals are stored. */
   public enum Kind {
     ORIGIN,
@@ -44,6 +46,10 @@ public record FeedKey(long version, TransactionId transaction, Kind kind, long o
   /** The latest version that has nothing after this place. */
   public long passedVersion() {
     return kind == Kind.END ? version : version - 1;
+  }
+
+  public boolean isBefore(FeedKey other) {
+    return compareTo(other) < 0;
   }
 
   @Override

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     EndProperties} of an edge's end
  */
 public record FeedRecord(FeedKey key, int partition, byte[] body) {
+  private static final int OVERHEAD_BYTES = 160;
+
   /** The records of one edge's event, in their order. An end with nothing to tell has none. */
   public enum EdgePart {
     START,
@@ -85,6 +87,11 @@ public record FeedRecord(FeedKey key, int partition, byte[] body) {
     ByteWriter out = new ByteWriter();
     body.accept(out);
     return new FeedRecord(key, partition, out.toArray());
+  }
+
+  /** The memory that it takes among others that are being sorted. */
+  public int heldBytes() {
+    return OVERHEAD_BYTES + body.length;
   }
 
   static FeedRecord read(ByteReader in) {
