@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
+import keystone.model.catalog.CutoffLog;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
@@ -73,7 +74,8 @@ final class HistoryService {
         state.history().catalogOf(request.catalogOf()),
         routes ? deltas.since(request.imageVersion()) : Deltas.NONE,
         routes ? state.sessions().decisions() : NO_DECISIONS,
-        routes ? lostPartitions.get() : List.of());
+        routes ? lostPartitions.get() : List.of(),
+        routes ? state.cutoffs() : CutoffLog.EMPTY);
   }
 
   /**

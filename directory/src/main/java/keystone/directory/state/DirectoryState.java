@@ -9,6 +9,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CutoffLog;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
@@ -65,6 +66,7 @@ public final class DirectoryState {
   private final BarrierTable barriers = new BarrierTable();
   private final HistoryTable history = new HistoryTable();
   private List<NotedObject> newestObjects = List.of();
+  private CutoffLog cutoffs = CutoffLog.EMPTY;
   private ClusterImage image;
   private Catalog catalog;
   private OwnerRecord ownerRecord;
@@ -143,6 +145,11 @@ public final class DirectoryState {
 
   public HistoryTable history() {
     return history;
+  }
+
+  /** Those that the change feed's next epoch needs (D8). */
+  public CutoffLog cutoffs() {
+    return cutoffs;
   }
 
   /** Above every id that has been leased. */
@@ -228,6 +235,10 @@ public final class DirectoryState {
       apply(command);
     }
     history.endEntry(version, catalog);
+    if (catalog.version() == version && has(Level.SECOND)) {
+      long needed = catalog.feed().isOn() ? history.bounds(version).frontier() : version;
+      cutoffs = cutoffs.since(needed, catalog);
+    }
     if (sessions.takeChanged()
         || nodes.changed()
         || placements.changed()
@@ -626,6 +637,7 @@ public final class DirectoryState {
     history.write(out);
     if (out.has(Level.SECOND)) {
       out.writeVarInt(lastInheritedId);
+      cutoffs.write(out);
     }
     return out.toArray();
   }
@@ -675,6 +687,7 @@ public final class DirectoryState {
     }
     if (in.has(Level.SECOND)) {
       state.lastInheritedId = in.readVarInt();
+      state.cutoffs = CutoffLog.read(in);
     }
 
     return state;

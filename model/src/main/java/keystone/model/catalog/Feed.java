@@ -1,6 +1,5 @@
 package keystone.model.catalog;
 
-import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
@@ -31,16 +30,6 @@ public record Feed(Mode mode, long since) {
   /** The setting after a version has chosen a mode. Only turning it off leaves a gap. */
   public Feed in(Mode next, long version) {
     return next == Mode.OFF ? OFF : new Feed(next, isOn() ? since : version);
-  }
-
-  /** Those that events list among their keys, beside a label's own. */
-  public static List<Unique> keyConstraints(Catalog catalog, boolean onEdges) {
-    return catalog.uniques().stream()
-        .filter(each ->
-            each.isReady()
-                && each.type().kind() == ConstraintType.Kind.KEY
-                && each.type().onEdges() == onEdges)
-        .toList();
   }
 
   static Feed read(ByteReader in) {

@@ -44,6 +44,21 @@ public record TimePoint(long whole, int nanos) implements Comparable<TimePoint> 
     return nanos == 0 ? whole : whole + 1;
   }
 
+  /** The first float that is not before this. Many floats may share a billionth. */
+  public double firstFloat() {
+    double before = Math.nextDown(whole - 1.0);
+    double first = Math.nextUp(whole + 1.0);
+    while (Math.nextUp(before) < first) {
+      double middle = before + (first - before) / 2;
+      if (of(middle).compareTo(this) < 0) {
+        before = middle;
+      } else {
+        first = middle;
+      }
+    }
+    return first;
+  }
+
   public TimePoint orLater(TimePoint other) {
     return compareTo(other) < 0 ? other : this;
   }

@@ -3,13 +3,10 @@ package keystone.model.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
 import keystone.model.Digests;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
@@ -88,15 +85,10 @@ public final class ElementIds {
 
   /** The element id for a user who may not read the vertex's key: the usual one, encrypted. */
   public static String opaque(VertexId vertex, long secret) {
-    try {
-      return OPAQUE
-          + Base64.getUrlEncoder()
-              .withoutPadding()
-              .encodeToString(
-                  cipher(Cipher.ENCRYPT_MODE, secret).doFinal(of(vertex).getBytes(UTF_8)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+    return OPAQUE
+        + Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString(new Seal(secret).close(of(vertex).getBytes(UTF_8)));
   }
 
   /** As {@link #vertexOf(String)}, for an {@link #opaque} one. */
@@ -106,23 +98,11 @@ public final class ElementIds {
     }
     try {
       byte[] encrypted = Base64.getUrlDecoder().decode(elementId.substring(OPAQUE.length()));
-      // The cipher fails in another way on less than a block.
-      return encrypted.length < 16
-          ? null
-          : vertexOf(new String(cipher(Cipher.DECRYPT_MODE, secret).doFinal(encrypted), UTF_8));
-    } catch (GeneralSecurityException | IllegalArgumentException notOurs) {
+      byte[] plain = new Seal(secret).open(encrypted);
+      return plain == null ? null : vertexOf(new String(plain, UTF_8));
+    } catch (IllegalArgumentException notBase64) {
       return null;
     }
-  }
-
-  private static Cipher cipher(int mode, long secret) throws GeneralSecurityException {
-    Cipher cipher = Cipher.getInstance("AES/KWP/NoPadding");
-    cipher.init(
-        mode,
-        new SecretKeySpec(
-            Digests.sha256().digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array()),
-            "AES"));
-    return cipher;
   }
 
   /** An edge's {@code elementId()}. */

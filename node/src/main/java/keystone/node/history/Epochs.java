@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.blob.Urgency;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CutoffLog;
 import keystone.model.catalog.Feed;
 import keystone.model.io.Level;
 import keystone.runtime.Fiber;
@@ -55,7 +56,10 @@ final class Epochs {
             turn.state().archive().header(),
             changed,
             files,
-            linksAfter(turn));
+            linksAfter(turn),
+            image.catalog().feed().isOn()
+                ? now.cutoffs().since(after, image.catalog())
+                : CutoffLog.EMPTY);
     ByteBuffer encoded = epoch.encode();
     String header =
         turn.uploads()

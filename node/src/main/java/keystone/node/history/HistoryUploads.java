@@ -33,6 +33,7 @@ record HistoryUploads(Loop loop, BlobStore blobs) {
   ChangeFileRef put(HistoryLayout layout, ChangeFile file, long after, long through) {
     ByteBuffer bytes = file.encode();
     int sizeBytes = bytes.remaining();
-    return file.ref(put(nonce -> layout.changes(after, through, nonce), bytes), sizeBytes, after, through);
+    return file.ref(
+        put(nonce -> layout.changes(after, through, nonce), bytes), sizeBytes, after, through);
   }
 }

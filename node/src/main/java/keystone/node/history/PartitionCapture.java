@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToIntBiFunction;
 import keystone.model.Direction;
@@ -24,6 +25,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.store.partition.Partition;
+import keystone.wire.history.CommitSchema;
 import keystone.wire.history.EndProperties;
 import keystone.wire.history.FeedKey.Kind;
 import keystone.wire.history.FeedRecord;
@@ -99,6 +101,7 @@ final class PartitionCapture {
     readVertices(
         vertices,
         WHOLE_VERTICES,
+        PartitionCapture::wholeRow,
         (position, before) -> {
           VertexId vertex = vertices.get(position);
           PropertyMap after = TransactionChanges.apply(transaction.rows().get(vertex), before);
@@ -136,45 +139,50 @@ final class PartitionCapture {
       for (int from = 0; from < list.size(); from += ROWS_A_READ) {
         List<Change.EdgeChange> some =
             list.subList(from, Math.min(list.size(), from + ROWS_A_READ));
-        // An edge that has expired since its transaction read it may have been purged already.
-        readEdges(
-            some,
-            (position, before) ->
-                addEdge(
-                    transaction,
-                    some.get(position),
-                    Objects.requireNonNullElse(before, PropertyMap.EMPTY)));
+        // An edge that has expired since its transaction read it may have been purged already. It
+        // then has no earlier state, which is also how a reader shows one that is still stored
+        // (D8).
+        readEdges(some, (position, before) -> addEdge(transaction, some.get(position), before));
       }
     }
   }
 
-  /**
-   * Each half tells its own vertex's labels and keys: those before a delete, and otherwise after.
-   */
+  /** Each half tells its own vertex's labels and keys, on both sides of the transaction. */
   private void captureEnds(TransactionChanges transaction) {
+    CommitSchema schema = CommitSchema.in(transaction.origin());
+    EndProperties told = schema == null ? ends : ends.with(schema);
     List<Change.EdgeChange> halves =
         transaction.halves().stream()
-            .filter(half -> ends.labels().contains(half.vertex().label()))
+            .filter(half -> told.labels().contains(half.vertex().label()))
             .toList();
     readVertices(
         halves.stream().map(Change::vertex).toList(),
-        new Projection(false, false, ends.tokens(), false, false),
+        new Projection(false, false, told.tokens(), false, false),
+        (rows, row) -> told.among(at -> rows.property(at).get(row)),
         (position, before) -> {
           Change.EdgeChange half = halves.get(position);
-          PropertyMap row =
-              half instanceof Change.DeleteEdge
-                  ? before
-                  : TransactionChanges.apply(transaction.rows().get(half.vertex()), before);
-          PropertyMap own =
-              row == null ? PropertyMap.EMPTY : ends.among(at -> row.get(ends.tokens()[at]));
-          if (own.size() > 0) {
+          PropertyMap after =
+              TransactionChanges.apply(transaction.rows().get(half.vertex()), before);
+          FeedRecord.End end =
+              new FeedRecord.End(
+                  told.in(before == null ? after : before),
+                  told.in(after == null ? before : after));
+          if (!end.equals(FeedRecord.End.BARE)) {
             addEdgePart(
                 transaction,
                 half,
                 half.direction() == Direction.OUT ? EdgePart.START : EdgePart.END,
-                own::write);
+                out -> end.write(kindOf(half), out));
           }
         });
+  }
+
+  private static Kind kindOf(Change.EdgeChange half) {
+    return switch (half) {
+      case Change.AddEdge _ -> Kind.EDGE_CREATED;
+      case Change.ReplaceEdge _ -> Kind.EDGE_UPDATED;
+      case Change.DeleteEdge _ -> Kind.EDGE_DELETED;
+    };
   }
 
   private void addEdge(
@@ -195,22 +203,20 @@ final class PartitionCapture {
       Change.EdgeChange half,
       EdgePart part,
       Consumer<ByteWriter> body) {
-    Kind kind =
-        switch (half) {
-          case Change.AddEdge _ -> Kind.EDGE_CREATED;
-          case Change.ReplaceEdge _ -> Kind.EDGE_UPDATED;
-          case Change.DeleteEdge _ -> Kind.EDGE_DELETED;
-        };
     VertexId start = half.direction() == Direction.OUT ? half.vertex() : half.far();
     sink.accept(
         FeedRecord.of(
-            transaction.key(kind, part.orderFor(half.edgeId())),
+            transaction.key(kindOf(half), part.orderFor(half.edgeId())),
             start.partition(partitionCount),
             body));
   }
 
   /** Gives each row as the current transaction found it. */
-  private void readVertices(List<VertexId> vertices, Projection projection, RowUse use) {
+  private void readVertices(
+      List<VertexId> vertices,
+      Projection projection,
+      BiFunction<Rows, Integer, PropertyMap> rowOf,
+      RowUse use) {
     for (int from = 0; from < vertices.size(); from += ROWS_A_READ) {
       int first = from;
       List<VertexId> some = vertices.subList(from, Math.min(vertices.size(), from + ROWS_A_READ));
@@ -221,6 +227,7 @@ final class PartitionCapture {
           some,
           some.size(),
           (rows, row) -> rows.input(row),
+          rowOf,
           (position, row) ->
               use.accept(first + position, TransactionChanges.apply(earlier.get(position), row)));
     }
@@ -251,6 +258,7 @@ final class PartitionCapture {
         List.of(any.vertex()),
         ids.size(),
         (rows, row) -> Collections.binarySearch(ids, rows.edgeIds().getLong(row)),
+        PartitionCapture::wholeRow,
         use);
   }
 
@@ -260,6 +268,7 @@ final class PartitionCapture {
       List<VertexId> vertices,
       int count,
       ToIntBiFunction<Rows, Integer> positionOf,
+      BiFunction<Rows, Integer, PropertyMap> rowOf,
       RowUse use) {
     BitSet missing = new BitSet();
     missing.set(0, count);
@@ -274,7 +283,7 @@ final class PartitionCapture {
               for (int row = 0; row < rows.size(); row++) {
                 int position = positionOf.applyAsInt(rows, row);
                 missing.clear(position);
-                use.accept(position, rowOf(rows, row));
+                use.accept(position, rowOf.apply(rows, row));
               }
             },
             () -> {
@@ -283,9 +292,7 @@ final class PartitionCapture {
             }));
   }
 
-  private PropertyMap rowOf(Rows rows, int row) {
-    return rows.propertyCount() == 0
-        ? rows.wholeRows().get(row)
-        : ends.among(at -> rows.property(at).get(row));
+  private static PropertyMap wholeRow(Rows rows, int row) {
+    return rows.wholeRows().get(row);
   }
 }

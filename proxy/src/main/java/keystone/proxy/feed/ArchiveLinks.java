@@ -1,12 +1,12 @@
 package keystone.proxy.feed;
 
-import keystone.proxy.admission.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.io.ByteReader;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;

@@ -1,10 +1,10 @@
 package keystone.proxy.feed;
 
-import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import keystone.directory.client.NodeAgent;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -26,7 +26,8 @@ final class ArchiveReader implements FeedFile.Store {
   private final ArrayDeque<Epoch> path = new ArrayDeque<>();
 
   /** Part of an object, whose first piece has been asked for. */
-  private record Fetch(String name, int offset, int sizeBytes, CompletableFuture<Optional<byte[]>> firstPiece) {}
+  private record Fetch(
+      String name, int offset, int sizeBytes, CompletableFuture<Optional<byte[]>> firstPiece) {}
 
   /** What runs after a failed read throws if there is no point in another. */
   ArchiveReader(ArchiveLinks links, Lifeline lifeline, Runnable afterFailure) {
@@ -47,7 +48,12 @@ final class ArchiveReader implements FeedFile.Store {
 
   @Override
   public Supplier<byte[]> start(String name, int offset, int sizeBytes) {
-    Fetch fetch = new Fetch(name, offset, sizeBytes, links.read(name, offset, Math.min(sizeBytes, PIECE_BYTES), lifeline));
+    Fetch fetch =
+        new Fetch(
+            name,
+            offset,
+            sizeBytes,
+            links.read(name, offset, Math.min(sizeBytes, PIECE_BYTES), lifeline));
     return () -> finish(fetch);
   }
 
@@ -70,7 +76,10 @@ final class ArchiveReader implements FeedFile.Store {
       }
       piece =
           links.read(
-              fetch.name, fetch.offset + object.position(), Math.min(object.remaining(), PIECE_BYTES), lifeline);
+              fetch.name,
+              fetch.offset + object.position(),
+              Math.min(object.remaining(), PIECE_BYTES),
+              lifeline);
     }
   }
 

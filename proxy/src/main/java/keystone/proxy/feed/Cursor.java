@@ -3,9 +3,11 @@ package keystone.proxy.feed;
 import java.util.Base64;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.value.Seal;
 import keystone.runtime.Checked;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.FeedKey;
@@ -13,35 +15,68 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A place in one cluster's change feed, as consumers hold it (D3). It is a {@link Checked} frame of
- * a format byte and the fields in order, in Base64.
+ * a format byte and the fields in order, in Base64. An event's place would tell of the hidden
+ * changes before it, so format 2 has the key, the rank and the count at fixed widths, under a
+ * {@link Seal}.
  *
  * @param ownerEpoch the bucket's, since a cluster that was put back to a snapshot uses versions
  *     again
- * @param rank how many transactions of its version precede its own
+ * @param rank how many transactions of its version have had events before its own
  * @param seq how many of its transaction's events have been passed
  */
-record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq) {
-  private static final int FORMAT = 1;
+record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, boolean isSealed) {
+  private static final int PLAIN_FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** More than the transactions that can be open at once, and so commit in one version. */
   private static final long RANKS = 1_000_000;
 
-  static Cursor after(long version, ClusterImage cluster) {
+  /** The text of the cursor at the end of a version. */
+  static String after(long version, ClusterImage cluster) {
     return new Cursor(
-        cluster.clusterId(), cluster.ownerRecord().ownerEpoch(), FeedKey.endOf(version), 0, 0);
+            cluster.clusterId(),
+            cluster.ownerRecord().ownerEpoch(),
+            FeedKey.endOf(version),
+            0,
+            0,
+            false)
+        .text(sealOf(cluster));
   }
 
-  static Cursor parse(String text, ClusterImage cluster) {
-    Cursor cursor = decode(text);
-    if (cursor == null) {
-      throw refusal("is not one that the change feed has given out");
+  /** Its key is not that of opaque element ids. */
+  static Seal sealOf(ClusterImage cluster) {
+    return new Seal(~cluster.catalog().idSecret());
+  }
+
+  static Cursor parse(String text, ClusterImage cluster, Seal seal) {
+    try {
+      ByteReader in = readerOf(Checked.read(new ByteReader(Base64.getUrlDecoder().decode(text))));
+      int format = in.readFormat("a cursor", FORMAT);
+      long clusterId = in.readLong();
+      int ownerEpoch = in.readVarInt();
+      if (clusterId != cluster.clusterId() || ownerEpoch != cluster.ownerRecord().ownerEpoch()) {
+        throw refusal(
+            "is from another cluster, or from before a restore or a takeover of the bucket");
+      }
+      if (format == PLAIN_FORMAT) {
+        return new Cursor(
+            clusterId, ownerEpoch, FeedKey.read(in), in.readVarInt(), in.readVarLong(), false);
+      }
+      ByteReader place = readerOf(seal.open(in.readBytes()));
+      FeedKey key =
+          new FeedKey(
+              place.readLong(),
+              new TransactionId(place.readLong(), place.readLong()),
+              place.readEnum(FeedKey.Kind.values()),
+              place.readLong());
+      return new Cursor(clusterId, ownerEpoch, key, place.readInt(), place.readLong(), true);
+    } catch (IllegalArgumentException | FormatException _) {
+      throw unknown();
     }
-    if (cursor.clusterId != cluster.clusterId()
-        || cursor.ownerEpoch != cluster.ownerRecord().ownerEpoch()) {
-      throw refusal(
-          "is from another cluster, or from before a restore or a takeover of the bucket");
-    }
-    return cursor;
+  }
+
+  static KeystoneException unknown() {
+    return refusal("is not one that the change feed has given out");
   }
 
   static KeystoneException refusal(String why) {
@@ -52,50 +87,56 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq) {
             + ". Read the graph again, and follow from db.cdc.current()");
   }
 
-  /** The cursor at a later record. */
-  Cursor at(FeedKey next) {
-    if (next.version() != key.version()) {
-      return new Cursor(clusterId, ownerEpoch, next, 0, 0);
+  /**
+   * The cursor just after the next event. Only events that the user may see are counted, or gaps
+   * would tell of the others.
+   */
+  Cursor past(FeedKey event, boolean sealed) {
+    if (event.version() != key.version()) {
+      return new Cursor(clusterId, ownerEpoch, event, 0, 1, sealed);
     }
-    return next.transaction().equals(key.transaction())
-        ? new Cursor(clusterId, ownerEpoch, next, rank, seq)
-        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0);
-  }
-
-  /** Only events that the user may see are counted, or gaps would tell of the others. */
-  Cursor pastEvent() {
-    return new Cursor(clusterId, ownerEpoch, key, rank, seq + 1);
+    return event.transaction().equals(key.transaction())
+        ? new Cursor(clusterId, ownerEpoch, event, rank, seq + 1, sealed)
+        : new Cursor(clusterId, ownerEpoch, event, rank + 1, 1, sealed);
   }
 
   long txId() {
     return key.version() * RANKS + rank;
   }
 
-  String text() {
+  String text(Seal seal) {
     ByteWriter out = new ByteWriter();
-    out.writeByte(FORMAT);
+    out.writeByte(isSealed ? FORMAT : PLAIN_FORMAT);
     out.writeLong(clusterId);
     out.writeVarInt(ownerEpoch);
-    key.write(out);
-    out.writeVarInt(rank);
-    out.writeVarLong(seq);
+    if (isSealed) {
+      out.writeBytes(seal.close(place()));
+    } else {
+      key.write(out);
+      out.writeVarInt(rank);
+      out.writeVarLong(seq);
+    }
     ByteWriter frame = new ByteWriter();
     Checked.write(out.toArray(), frame);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(frame.toArray());
   }
 
-  private static @Nullable Cursor decode(String text) {
-    try {
-      byte[] payload = Checked.read(new ByteReader(Base64.getUrlDecoder().decode(text)));
-      if (payload == null) {
-        return null;
-      }
-      ByteReader in = new ByteReader(payload);
-      in.readFormat("a cursor", FORMAT);
-      return new Cursor(
-          in.readLong(), in.readVarInt(), FeedKey.read(in), in.readVarInt(), in.readVarLong());
-    } catch (IllegalArgumentException | FormatException _) {
-      return null;
+  private byte[] place() {
+    ByteWriter out = new ByteWriter();
+    out.writeLong(key.version());
+    out.writeLong(key.transaction().session());
+    out.writeLong(key.transaction().sequence());
+    out.writeEnum(key.kind());
+    out.writeLong(key.order());
+    out.writeInt(rank);
+    out.writeLong(seq);
+    return out.toArray();
+  }
+
+  private static ByteReader readerOf(byte @Nullable [] checked) {
+    if (checked == null) {
+      throw unknown();
     }
+    return new ByteReader(checked);
   }
 }

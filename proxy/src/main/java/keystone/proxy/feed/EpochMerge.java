@@ -107,7 +107,8 @@ final class EpochMerge {
   }
 
   private void runRound() {
-    List<Step> steps = plan(Math.min(roundBytes, Math.max(windowBytes / 2, windowBytes - heldBytes)));
+    List<Step> steps =
+        plan(Math.min(roundBytes, Math.max(windowBytes / 2, windowBytes - heldBytes)));
     roundBytes = Math.min(2 * roundBytes, windowBytes);
     long comingBytes = steps.stream().mapToLong(this::memoryFor).sum();
     ArrayDeque<FeedFile> started = new ArrayDeque<>();
@@ -134,7 +135,8 @@ final class EpochMerge {
 
   /** Takes the earliest blocks that fit, and at least one. Their sources move past them. */
   private List<Step> plan(long roomBytes) {
-    PriorityQueue<Source> earliest = new PriorityQueue<>(Comparator.comparing(source -> source.rest));
+    PriorityQueue<Source> earliest =
+        new PriorityQueue<>(Comparator.comparing(source -> source.rest));
     earliest.addAll(sources);
     List<Step> steps = new ArrayList<>();
     Map<Source, Integer> latestSteps = new HashMap<>();
@@ -176,7 +178,10 @@ final class EpochMerge {
     return blocks == null
         ? new FeedFile(step.source.file, store, 0, memoryFor(step))
         : new FeedFile(
-            step.source.file, store, blocks.offset(), Math.min(blocks.sizeBytes(), memoryFor(step)));
+            step.source.file,
+            store,
+            blocks.offset(),
+            Math.min(blocks.sizeBytes(), memoryFor(step)));
   }
 
   /** Reads the index, and the blocks that have come with it. Most files have no more. */

@@ -31,11 +31,11 @@ public record FeedAccess(
           ErrorCode.FEED_OFF,
           "The change feed was turned on after the version that this transaction reads");
     }
-    return Cursor.after(version, directory.latestImage()).text();
+    return Cursor.after(version, directory.latestImage());
   }
 
   public String earliest() {
-    return Cursor.after(earliestIn(look()), directory.latestImage()).text();
+    return Cursor.after(earliestIn(look()), directory.latestImage());
   }
 
   /** A new cluster decides whether it keeps history once it has chosen its bucket. */

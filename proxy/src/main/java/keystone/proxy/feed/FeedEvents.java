@@ -11,17 +11,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
+import keystone.model.value.Seal;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeFeed;
 import keystone.query.graph.Visibility;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.history.CommitSchema;
 import keystone.wire.history.FeedKey;
 import keystone.wire.history.FeedRecord;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,10 @@ public final class FeedEvents {
   private final Function<Catalog, Visibility> visibility;
   private final Predicate<Author> showsMetadataOf;
   private final FeedRecords records;
-  private final Map<FeedKey, PropertyMap> ends = new HashMap<>();
+  private final Map<FeedKey, FeedRecord.End> ends = new HashMap<>();
+  private final Seal seal;
   private Cursor cursor;
+  private @Nullable CommitSchema schema;
   private @Nullable Origin origin;
   private Map<String, @Nullable Object> metadata = Map.of();
 
@@ -53,11 +56,12 @@ public final class FeedEvents {
           ErrorCode.ARGUMENT,
           "There can be from 1 to %d shards, which are numbered from 0".formatted(partitions));
     }
-    cursor = Cursor.parse(from, cluster);
+    seal = Cursor.sealOf(cluster);
+    cursor = Cursor.parse(from, cluster, seal);
     records =
         new FeedRecords(
             access,
-            cursor.key(),
+            cursor,
             (int) (shard.number() * partitions / shard.count()),
             (int) ((shard.number() + 1) * partitions / shard.count()) - 1);
   }
@@ -84,11 +88,11 @@ public final class FeedEvents {
     for (FeedRecord record = records.next(); record != null; record = records.next()) {
       ChangeEvent.Subject subject = take(record);
       if (subject != null) {
-        cursor = cursor.pastEvent();
+        cursor = cursor.past(record.key(), records.sealsCursors());
         TransactionId id = record.key().transaction();
         return Optional.of(
             new ChangeEvent(
-                cursor.text(),
+                cursor.text(seal),
                 cursor.txId(),
                 cursor.seq() - 1,
                 record.key().version()
@@ -107,22 +111,19 @@ public final class FeedEvents {
     ByteReader body = new ByteReader(record.body());
     return switch (key.kind()) {
       case ORIGIN -> {
-        origin = Origin.decode(record.body());
+        origin = Origin.decode(CommitSchema.removeFrom(record.body()));
+        schema = CommitSchema.in(record.body());
         metadata = origin.metadata(key.transaction(), showsMetadataOf);
         WriteScope imported = origin.imported();
-        if (key.compareTo(cursor.key()) <= 0) {
-          yield null;
-        }
-        cursor = cursor.at(key);
-        yield imported == null ? null : eventAt(key).of(imported);
+        yield imported != null && cursor.key().isBefore(key) ? subjects().of(imported) : null;
       }
       case VERTEX_CREATED, VERTEX_UPDATED, VERTEX_DELETED ->
-          eventAt(key).of(FeedRecord.Vertex.read(body), requireNonNull(origin));
+          subjects().of(FeedRecord.Vertex.read(body), requireNonNull(origin));
       case EDGE_CREATED, EDGE_UPDATED, EDGE_DELETED -> takeEdgePart(key, body);
       case EXPIRY -> {
         origin = null;
         metadata = Map.of();
-        yield eventAt(key).of(Expiry.read(body));
+        yield subjects().of(Expiry.read(body));
       }
       case END -> null;
     };
@@ -134,20 +135,24 @@ public final class FeedEvents {
     // An update that changed nothing has left its ends, and no rows.
     ends.keySet().retainAll(List.of(start, end));
     if (key.equals(start) || key.equals(end)) {
-      ends.put(key, PropertyMap.read(body));
+      ends.put(key, FeedRecord.End.read(key.kind(), body));
       return null;
     }
-    return eventAt(key)
+    FeedRecord.Edge rows = FeedRecord.Edge.read(body);
+    return subjects()
         .of(
-            FeedRecord.Edge.read(body),
-            ends.getOrDefault(start, PropertyMap.EMPTY),
-            ends.getOrDefault(end, PropertyMap.EMPTY),
+            new Subjects.EdgeParts(
+                key.kind(),
+                rows,
+                ends.getOrDefault(start, FeedRecord.End.BARE),
+                ends.getOrDefault(end, FeedRecord.End.BARE),
+                records.expiryAt(key, rows.type())),
             requireNonNull(origin));
   }
 
-  private Subjects eventAt(FeedKey key) {
-    cursor = cursor.at(key);
+  private Subjects subjects() {
     Catalog catalog = access.directory().latestCatalog();
-    return new Subjects(catalog, visibility.apply(catalog));
+    return new Subjects(
+        catalog, visibility.apply(catalog), schema == null ? CommitSchema.of(catalog) : schema);
   }
 }

@@ -45,11 +45,14 @@ final class FeedFile {
     ChangeFile.Extent first = extentAt(offset, end);
     List<FeedRecord> records = new ArrayList<>();
     if (first.isFeed()) {
-      ChangeFile.readFeed(file.name(), bytesAt(offset, first.sizeBytes(), end), record -> {
-        if (FeedBlock.isIndex(record)) {
-          records.add(record);
-        }
-      });
+      ChangeFile.readFeed(
+          file.name(),
+          bytesAt(offset, first.sizeBytes(), end),
+          record -> {
+            if (FeedBlock.isIndex(record)) {
+              records.add(record);
+            }
+          });
     }
     return records.isEmpty()
         ? List.of(
@@ -72,11 +75,14 @@ final class FeedFile {
     for (int offset = block.offset(); offset < end; ) {
       ChangeFile.Extent section = extentAt(offset, end);
       if (section.isFeed()) {
-        ChangeFile.readFeed(file.name(), bytesAt(offset, section.sizeBytes(), end), record -> {
-          if (file.covers(record.key().version())) {
-            sink.accept(record);
-          }
-        });
+        ChangeFile.readFeed(
+            file.name(),
+            bytesAt(offset, section.sizeBytes(), end),
+            record -> {
+              if (file.covers(record.key().version())) {
+                sink.accept(record);
+              }
+            });
       }
       offset += section.sizeBytes();
     }

@@ -1,10 +1,10 @@
 package keystone.proxy.feed;
 
-import keystone.proxy.admission.TransactionMeter;
-import org.jspecify.annotations.Nullable;
-import keystone.wire.history.FeedRecord;
 import java.util.function.LongConsumer;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TransactionMeter;
+import keystone.wire.history.FeedRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory in which one query sorts the feed's records. Others' writes decide what it meets, so

@@ -1,19 +1,10 @@
 package keystone.proxy.feed;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
-import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Cutoffs;
-import keystone.model.catalog.TimeProperty;
-import keystone.wire.history.ChangeFile;
-import keystone.wire.history.ChangeFileRef;
+import keystone.model.catalog.CutoffLog;
+import keystone.model.catalog.Expiry;
+import keystone.model.io.Level;
 import keystone.wire.history.Epoch;
 import keystone.wire.history.FeedKey;
 import keystone.wire.history.FeedRecord;
@@ -25,6 +16,7 @@ final class FeedRecords implements AutoCloseable {
   private final FeedAccess access;
   private final ArchiveReader archive;
   private final FeedMemory memory;
+  private final Cursor start;
   private final FeedRange wanted;
   private final PriorityQueue<FeedRecord> expiries =
       new PriorityQueue<>(Comparator.comparing(FeedRecord::key));
@@ -32,16 +24,21 @@ final class FeedRecords implements AutoCloseable {
   private @Nullable EpochMerge merge;
   private @Nullable FeedRecord merged;
 
+  // Those of the epoch that is being merged.
+  private CutoffLog cutoffs = CutoffLog.EMPTY;
+  private int level = Level.NEWEST;
+
   /** The versions being merged are those after the one, and through the other. */
   private long after;
 
   private long through;
 
-  FeedRecords(FeedAccess access, FeedKey start, int firstPartition, int lastPartition) {
+  FeedRecords(FeedAccess access, Cursor start, int firstPartition, int lastPartition) {
     this.access = access;
     memory = new FeedMemory(access);
-    wanted = new FeedRange(start, firstPartition, lastPartition);
-    through = start.passedVersion();
+    this.start = start;
+    wanted = new FeedRange(start.key(), firstPartition, lastPartition);
+    through = start.key().passedVersion();
     directory = access.lookFrom(through);
     archive = new ArchiveReader(access.links(), access.lifeline(), () -> access.lookFrom(after));
   }
@@ -66,6 +63,17 @@ final class FeedRecords implements AutoCloseable {
     }
   }
 
+  /** A type's cutoffs as the feed has told them, at the place of the latest record (D8). */
+  @Nullable Expiry expiryAt(FeedKey key, int type) {
+    boolean isTold = FeedKey.ofExpiry(key.version(), type, level).isBefore(key);
+    return cutoffs.at(isTold ? key.version() : key.version() - 1, type);
+  }
+
+  /** Whether every proxy that can be asked for the latest record opens a sealed cursor. */
+  boolean sealsCursors() {
+    return Level.SECOND.isIn(level);
+  }
+
   @Override
   public void close() {
     memory.close();
@@ -86,6 +94,10 @@ final class FeedRecords implements AutoCloseable {
 
   private void open(Epoch epoch) {
     through = epoch.through();
+    level = epoch.level();
+    if (start.key().version() > after && sealsCursors() && !start.isSealed()) {
+      throw Cursor.unknown();
+    }
     merge =
         new EpochMerge(
             epoch.files().stream()
@@ -99,18 +111,19 @@ final class FeedRecords implements AutoCloseable {
               access.checkpoint().run();
               memory.hold(bytes);
             });
-    // A catalog always has each type's latest cutoffs, which take in any that it has forgotten.
-    for (TimeProperty time :
-        Objects.requireNonNullElse(epoch.catalog(), Catalog.EMPTY).timeProperties()) {
-      for (Cutoffs.Step step : time.cutoffs().steps()) {
-        FeedRecord expiry =
-            FeedRecord.of(
-                FeedKey.ofExpiry(step.version(), time.type()),
-                wanted.firstPartition(),
-                step.expiry()::write);
-        if (step.version() > after && wanted.includes(expiry)) {
-          expiries.add(expiry);
-        }
+    // A header of release 0.3.0 has only its catalog's sample.
+    cutoffs =
+        epoch.catalog() == null
+            ? epoch.cutoffs()
+            : epoch.cutoffs().since(epoch.after(), epoch.catalog());
+    for (CutoffLog.Move move : cutoffs.moves()) {
+      FeedRecord expiry =
+          FeedRecord.of(
+              FeedKey.ofExpiry(move.version(), move.expiry().type(), level),
+              wanted.firstPartition(),
+              move.expiry()::write);
+      if (move.version() > after && wanted.includes(expiry)) {
+        expiries.add(expiry);
       }
     }
   }

@@ -32,6 +32,7 @@ import keystone.proxy.packstream.PackStreamReader;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.runtime.ActiveLevel;
 import keystone.runtime.Loop;
+import keystone.wire.history.CommitSchema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,7 @@ public record Origin(
     if (!catalog.feed().isOn()) {
       return shares;
     }
-    byte[] origin =
+    byte[] fields =
         new Origin(
                 catalog.feed().mode(),
                 author,
@@ -77,6 +78,7 @@ public record Origin(
                 keysOf(shares.values(), catalog),
                 fences.isEmpty() ? null : scopeOf(fences))
             .encode(loop.level());
+    byte[] origin = CommitSchema.of(catalog, shares.values()).appendTo(fields);
     SortedMap<Integer, List<Change>> captured = new TreeMap<>(shares);
     captured.replaceAll((_, share) -> {
       if (share.stream().allMatch(Origin::isInternal)) {

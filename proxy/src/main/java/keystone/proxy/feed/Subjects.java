@@ -13,63 +13,91 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
-import keystone.model.catalog.Feed;
 import keystone.model.catalog.LabelMarks;
-import keystone.model.catalog.Unique;
 import keystone.model.catalog.WriteScope;
 import keystone.model.value.ElementIds;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeEvent.State;
 import keystone.query.graph.Visibility;
+import keystone.wire.history.CommitSchema;
+import keystone.wire.history.FeedKey;
 import keystone.wire.history.FeedRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shows changes by name, as far as a user's rights allow (D6). To that user, a vertex that comes
- * into sight is created, and one that leaves it is deleted. Each method returns null for a change
- * of which nothing shows.
+ * into sight is created, and one that leaves it is deleted, with no event for its edges. Each
+ * method returns null for a change of which nothing shows.
  *
  * @param catalog has every name that the changes use
+ * @param schema that of the changes' transaction
  */
-record Subjects(Catalog catalog, Visibility visibility) {
+record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
+  /**
+   * The records of one edge's event.
+   *
+   * @param expiry its type's at that place in the feed
+   */
+  record EdgeParts(
+      FeedKey.Kind kind,
+      FeedRecord.Edge rows,
+      FeedRecord.End start,
+      FeedRecord.End end,
+      @Nullable Expiry expiry) {}
+
   ChangeEvent.@Nullable Subject of(FeedRecord.Vertex vertex, Origin origin) {
     State before = stateOf(vertex.id(), vertex.before(), origin);
     State after = stateOf(vertex.id(), vertex.after(), origin);
     return isSame(before, after)
         ? null
         : new ChangeEvent.OfNode(
-            node(vertex.id(), requireNonNull(before != null ? before : after), origin),
+            before == null
+                ? node(vertex.id(), requireNonNull(after), null, origin)
+                : node(vertex.id(), before, after, origin),
             before,
-            after);
+            after,
+            before == null && vertex.before() != null);
   }
 
-  ChangeEvent.@Nullable Subject of(
-      FeedRecord.Edge edge, PropertyMap startMarks, PropertyMap endMarks, Origin origin) {
-    State start = stateOf(edge.start(), startMarks, origin);
-    State end = stateOf(edge.end(), endMarks, origin);
+  ChangeEvent.@Nullable Subject of(EdgeParts parts, Origin origin) {
+    FeedRecord.Edge edge = parts.rows;
+    ChangeEvent.Node start = end(edge.start(), parts.start, parts.kind, origin);
+    ChangeEvent.Node end = end(edge.end(), parts.end, parts.kind, origin);
     if (start == null || end == null || !visibility.showsEdges(edge.type())) {
       return null;
     }
-    State before = stateOf(edge.type(), edge.before());
-    State after = stateOf(edge.type(), edge.after());
+    State before = stateOf(edge.type(), edge.before(), parts.expiry);
+    State after = stateOf(edge.type(), edge.after(), parts.expiry);
     return isSame(before, after)
         ? null
         : new ChangeEvent.OfRelationship(
             ElementIds.ofEdge(edge.id()),
             catalog.types().name(edge.type()),
             keysOf(true, edge.type(), requireNonNull(before != null ? before : after)),
-            node(edge.start(), start, origin),
-            node(edge.end(), end, origin),
+            after == null ? List.of() : keysOf(true, edge.type(), after),
+            start,
+            end,
             before,
             after);
   }
 
+  /** Its fences name identifying labels, so this adds every second label that those could have. */
   ChangeEvent.@Nullable Subject of(WriteScope imported) {
-    List<String> labels =
+    List<Integer> carriers =
         imported.labels().stream()
             .filter(label ->
                 label < Catalog.FIRST_INTERNAL_LABEL && visibility.showsSomeVertices(label))
-            .map(catalog.labels()::name)
+            .toList();
+    Stream<String> second =
+        LabelMarks.all(catalog.labels(), catalog.properties()).stream()
+            .filter(mark ->
+                mark.property() < schema.propertyCount() && carriers.contains(mark.carrier()))
+            .filter(this::mayShow)
+            .map(LabelMarks.Mark::label);
+    List<String> labels =
+        Stream.concat(carriers.stream().map(catalog.labels()::name), second)
+            .filter(label -> !label.isEmpty())
+            .distinct()
             .sorted()
             .toList();
     List<String> types =
@@ -78,10 +106,9 @@ record Subjects(Catalog catalog, Visibility visibility) {
             .map(catalog.types()::name)
             .sorted()
             .toList();
-    return labels.isEmpty() && types.isEmpty()
+    return carriers.isEmpty() && types.isEmpty()
         ? null
-        : new ChangeEvent.OfImport(
-            labels.stream().filter(label -> !label.isEmpty()).toList(), types);
+        : new ChangeEvent.OfImport(labels, types, carriers.contains(Catalog.UNLABELLED));
   }
 
   ChangeEvent.@Nullable Subject of(Expiry expiry) {
@@ -99,7 +126,30 @@ record Subjects(Catalog catalog, Visibility visibility) {
         : before.minus(after).equals(State.NOTHING) && after.minus(before).equals(State.NOTHING);
   }
 
-  private ChangeEvent.Node node(VertexId vertex, State state, Origin origin) {
+  /** A label that is not granted still shows on a vertex whose other label is. */
+  private boolean mayShow(LabelMarks.Mark mark) {
+    PropertyMap row = new PropertyMap(new int[] {mark.property()}, new Object[] {true});
+    return visibility.listsLabel(mark.label()) || visibility.ofVertex(mark.carrier(), row) != null;
+  }
+
+  /**
+   * Names an end as a copy has it when the edge's event comes, which for a new edge is before the
+   * vertex's update. Null unless it shows on both sides of the transaction.
+   */
+  private ChangeEvent.@Nullable Node end(
+      VertexId vertex, FeedRecord.End end, FeedKey.Kind kind, Origin origin) {
+    State before = stateOf(vertex, end.before(), origin);
+    State after = stateOf(vertex, end.after(), origin);
+    if (before == null || after == null) {
+      return null;
+    }
+    return kind == FeedKey.Kind.EDGE_CREATED
+        ? node(vertex, before, after, origin)
+        : node(vertex, after, before, origin);
+  }
+
+  private ChangeEvent.Node node(
+      VertexId vertex, State state, @Nullable State other, Origin origin) {
     Map<String, Object> key = keyOf(vertex, origin, _ -> true);
     boolean isHidden = !state.properties().keySet().containsAll(key.keySet());
     Map<String, List<Map<String, Object>>> keys = new LinkedHashMap<>();
@@ -116,19 +166,21 @@ record Subjects(Catalog catalog, Visibility visibility) {
     return new ChangeEvent.Node(
         isHidden ? ElementIds.opaque(vertex, catalog.idSecret()) : ElementIds.of(vertex),
         state.labels(),
-        keys);
+        keys,
+        other == null || other.equals(state) ? null : node(vertex, other, null, origin));
   }
 
   /** The values of each key constraint of a label or type, where all of them show. */
   private List<Map<String, Object>> keysOf(boolean onEdges, int labelOrType, State state) {
     List<Map<String, Object>> keys = new ArrayList<>(0);
-    for (Unique constraint : Feed.keyConstraints(catalog, onEdges)) {
-      List<String> names =
-          constraint.properties().stream().map(catalog.properties()::name).toList();
-      if (constraint.label() == labelOrType && state.properties().keySet().containsAll(names)) {
+    for (CommitSchema.Key constraint : schema.keys()) {
+      if (constraint.onEdges() == onEdges && constraint.labelOrType() == labelOrType) {
         Map<String, Object> key = new LinkedHashMap<>(state.properties());
-        key.keySet().retainAll(names);
-        keys.add(key);
+        key.keySet()
+            .retainAll(constraint.properties().stream().map(catalog.properties()::name).toList());
+        if (key.size() == constraint.properties().size()) {
+          keys.add(key);
+        }
       }
     }
     return keys;
@@ -151,8 +203,9 @@ record Subjects(Catalog catalog, Visibility visibility) {
     return new State(LabelMarks.labelsOf(vertex.label(), row, catalog), properties);
   }
 
-  private @Nullable State stateOf(int type, @Nullable PropertyMap row) {
-    return row == null
+  /** An edge that has expired does not exist (D8). */
+  private @Nullable State stateOf(int type, @Nullable PropertyMap row, @Nullable Expiry expiry) {
+    return row == null || (expiry != null && expiry.hasExpired(row.get(expiry.property())))
         ? null
         : new State(List.of(), properties(row, property -> visibility.showsEdges(type, property)));
   }

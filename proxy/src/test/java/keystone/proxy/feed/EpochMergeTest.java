@@ -52,7 +52,8 @@ final class EpochMergeTest {
                 .toList();
         add(after, after + 4, records, seed % 3 == 0 ? unsorted(records) : encode(records, 100));
       }
-      FeedRange range = new FeedRange(covered.get(random.nextInt(covered.size())).key(), 0, seed % 2);
+      FeedRange range =
+          new FeedRange(covered.get(random.nextInt(covered.size())).key(), 0, seed % 2);
 
       assertThat(merge(range, 2_000 << random.nextInt(10), Integer.MAX_VALUE))
           .as("seed %d", seed)
@@ -81,7 +82,12 @@ final class EpochMergeTest {
   @Test
   void aCursorInsideALargeTransactionReadsLittleOfIt() {
     for (int file = 0; file < 4; file++) {
-      add(0, 1, IntStream.range(file * 5_000, (file + 1) * 5_000).mapToObj(order -> record(1, order, 0, 1_000)).toList());
+      add(
+          0,
+          1,
+          IntStream.range(file * 5_000, (file + 1) * 5_000)
+              .mapToObj(order -> record(1, order, 0, 1_000))
+              .toList());
     }
 
     assertThat(merge(new FeedRange(record(1, 12_345, 0, 0).key(), 0, 0), MIB, 3))
@@ -125,7 +131,8 @@ final class EpochMergeTest {
   }
 
   private void add(long after, long through, List<FeedRecord> records, byte[] object) {
-    ChangeFileRef file = new ChangeFileRef("file" + files.size(), object.length, 0, 1, after, through);
+    ChangeFileRef file =
+        new ChangeFileRef("file" + files.size(), object.length, 0, 1, after, through);
     files.add(file);
     objects.put(file.name(), object);
     records.stream().filter(record -> file.covers(record.key().version())).forEach(covered::add);
@@ -144,7 +151,9 @@ final class EpochMergeTest {
 
   private static byte[] encode(List<FeedRecord> records, int commitBytes) {
     ChangeFile file = new ChangeFile();
-    file.add(0, new ChangesReply.Chunk(0, List.of(), List.of(), new byte[commitBytes], bytesOf(records)));
+    file.add(
+        0,
+        new ChangesReply.Chunk(0, List.of(), List.of(), new byte[commitBytes], bytesOf(records)));
     ByteBuffer encoded = file.encode();
     byte[] object = new byte[encoded.remaining()];
     encoded.get(object);
@@ -161,7 +170,9 @@ final class EpochMergeTest {
         section.writeBoolean(isFeed);
         section.writeVarInt(0);
         section.writeBytes(
-            isFeed ? bytesOf(records.subList(from, Math.min(records.size(), from + 150))) : new byte[100]);
+            isFeed
+                ? bytesOf(records.subList(from, Math.min(records.size(), from + 150)))
+                : new byte[100]);
         CRC32C checksum = new CRC32C();
         checksum.update(section.toArray());
         out.writeInt((int) checksum.getValue());
@@ -191,9 +202,15 @@ final class EpochMergeTest {
   private List<FeedKey> merge(FeedRange range, long windowBytes, int limit) {
     EpochMerge merge =
         new EpochMerge(
-            files, this::start, range, windowBytes, bytes -> peakBytes = Math.max(peakBytes, bytes));
+            files,
+            this::start,
+            range,
+            windowBytes,
+            bytes -> peakBytes = Math.max(peakBytes, bytes));
     List<FeedKey> keys = new ArrayList<>();
-    for (FeedRecord record = merge.next(); record != null && keys.size() < limit; record = merge.next()) {
+    for (FeedRecord record = merge.next();
+        record != null && keys.size() < limit;
+        record = merge.next()) {
       assertThat(merge.heldBytes()).isLessThanOrEqualTo(windowBytes);
       keys.add(record.key());
     }

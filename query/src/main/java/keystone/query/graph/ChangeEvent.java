@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Feed;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,20 @@ public record ChangeEvent(
     }
   }
 
-  /** How a vertex is named. Its keys are listed by label. */
+  /**
+   * How a vertex is named at an event's place in the feed. Its keys are listed by label.
+   *
+   * @param otherSide its name on the other side of the transaction, which selectors match too
+   */
   public record Node(
-      String elementId, List<String> labels, Map<String, List<Map<String, Object>>> keys) {}
+      String elementId,
+      List<String> labels,
+      Map<String, List<Map<String, Object>>> keys,
+      @Nullable Node otherSide) {
+    public Stream<Node> sides() {
+      return otherSide == null ? Stream.of(this) : Stream.of(this, otherSide);
+    }
+  }
 
   /** A change of a vertex or an edge. A state is null where the element does not exist. */
   public sealed interface OfElement extends Subject {
@@ -55,8 +67,12 @@ public record ChangeEvent(
     @Nullable State after();
   }
 
-  /** A change of a vertex. */
-  public record OfNode(Node node, @Nullable State before, @Nullable State after)
+  /**
+   * A change of a vertex.
+   *
+   * @param revealed it has come into the user's sight, with edges that have no events
+   */
+  public record OfNode(Node node, @Nullable State before, @Nullable State after, boolean revealed)
       implements OfElement {
     @Override
     public String elementId() {
@@ -69,14 +85,16 @@ public record ChangeEvent(
       String elementId,
       String type,
       List<Map<String, Object>> keys,
+      List<Map<String, Object>> keysAfter,
       Node start,
       Node end,
       @Nullable State before,
       @Nullable State after)
       implements OfElement {}
 
-  /** An import has added any number of elements with these names. */
-  public record OfImport(List<String> labels, List<String> types) implements Subject {}
+  /** An import has added any number of elements with these names, or vertices with no label. */
+  public record OfImport(List<String> labels, List<String> types, boolean unlabelled)
+      implements Subject {}
 
   /** A type's edges from before the cutoffs are gone. */
   public record OfExpiry(String type, String property, Expiry cutoffs) implements Subject {}

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import keystone.model.catalog.Feed;
+import keystone.model.catalog.TimeKind;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeEvent.State;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,12 @@ final class EventMaps {
     Map<String, @Nullable Object> map = new LinkedHashMap<>();
     map.put("eventType", typeOf(event.subject()));
     switch (event.subject()) {
-      case ChangeEvent.OfNode change -> map.putAll(of(change.node()));
+      case ChangeEvent.OfNode change -> {
+        map.putAll(of(change.node()));
+        if (change.revealed()) {
+          map.put("revealed", true);
+        }
+      }
       case ChangeEvent.OfRelationship change -> {
         map.put("elementId", change.elementId());
         map.put("type", change.type());
@@ -27,12 +33,14 @@ final class EventMaps {
       case ChangeEvent.OfImport loaded -> {
         map.put("labels", loaded.labels());
         map.put("types", loaded.types());
+        map.put("unlabelled", loaded.unlabelled());
       }
       case ChangeEvent.OfExpiry expiry -> {
         map.put("type", expiry.type());
         map.put("property", expiry.property());
-        map.put("integersBefore", ExpiryProcedures.integersBefore(expiry.cutoffs()));
-        map.put("datetimesBefore", ExpiryProcedures.datetimesBefore(expiry.cutoffs()));
+        for (TimeKind kind : TimeKind.values()) {
+          map.put(cutoffField(kind), ExpiryProcedures.firstKept(expiry.cutoffs(), kind));
+        }
       }
     }
     if (event.subject() instanceof ChangeEvent.OfElement change) {
@@ -56,6 +64,17 @@ final class EventMaps {
 
   static String operationOf(ChangeEvent.OfElement change) {
     return change.before() == null ? "c" : change.after() == null ? "d" : "u";
+  }
+
+  private static String cutoffField(TimeKind kind) {
+    return switch (kind) {
+      case INTEGER -> "integersBefore";
+      case WHOLE_FLOAT -> "wholeFloatsBefore";
+      case FRACTIONAL_FLOAT -> "floatsBefore";
+      case DATETIME -> "datetimesBefore";
+      case LOCAL_DATETIME -> "localDatetimesBefore";
+      case DATE -> "datesBefore";
+    };
   }
 
   private static Map<String, Object> of(ChangeEvent.Node node) {

@@ -122,22 +122,24 @@ final class EventSelectors {
             change -> test.test(field.equals("start") ? change.start() : change.end()));
       }
       default -> {
-        // A vertex has its labels either before its change or after it.
         Predicate<ChangeEvent.Node> test = ofNode(field, value);
         yield subject ->
-            subject instanceof OfNode(ChangeEvent.Node node, _, State after)
-                ? test.test(node)
-                    || test.test(
-                        new ChangeEvent.Node(
-                            node.elementId(), orNothing(after).labels(), node.keys()))
+            subject instanceof OfNode vertex
+                ? test.test(vertex.node())
                 : subject instanceof OfRelationship edge
                     && value instanceof Map<?, ?> key
-                    && hasKey(edge.keys().stream(), key);
+                    && hasKey(Stream.concat(edge.keys().stream(), edge.keysAfter().stream()), key);
       }
     };
   }
 
+  /** A vertex has its labels, and its key, either before the transaction or after it. */
   private static Predicate<ChangeEvent.Node> ofNode(String field, Object value) {
+    Predicate<ChangeEvent.Node> test = ofSide(field, value);
+    return node -> node.sides().anyMatch(test);
+  }
+
+  private static Predicate<ChangeEvent.Node> ofSide(String field, Object value) {
     return switch (field) {
       case "select" -> is(oneOf(field, value, List.of("n")), _ -> "n");
       case "elementId" -> is(text(field, value), ChangeEvent.Node::elementId);

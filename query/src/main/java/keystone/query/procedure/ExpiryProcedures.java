@@ -48,7 +48,7 @@ final class ExpiryProcedures {
                   + " retention: DURATION OR NULL, unit: STRING OR NULL,"
                   + " integersBefore: INTEGER OR NULL, datetimesBefore: DATE_TIME OR NULL,"
                   + " dropLateEdges: BOOLEAN OR NULL, allowOtherTimes: BOOLEAN OR NULL,"
-                  + " keeps: LIST<STRING>)",
+                  + " keeps: LIST<STRING>, floatsBefore: FLOAT OR NULL)",
               "The types whose edges expire, with their cutoffs.",
               call ->
                   call.management().timeProperties().stream()
@@ -97,21 +97,27 @@ final class ExpiryProcedures {
         catalog.properties().name(time.property()),
         retention == null ? null : duration(retention.seconds()),
         retention == null ? null : retention.unit().label(),
-        expiry == null ? null : integersBefore(expiry),
-        expiry == null ? null : datetimesBefore(expiry),
+        firstKept(expiry, TimeKind.INTEGER),
+        firstKept(expiry, TimeKind.DATETIME),
         retention == null ? null : retention.rules().dropsLateEdges(),
         retention == null ? null : retention.rules().allowsOtherTimes(),
-        time.keptKinds().stream().map(TimeKind::plural).toList());
+        time.keptKinds().stream().map(TimeKind::plural).toList(),
+        firstKept(expiry, TimeKind.FRACTIONAL_FLOAT));
   }
 
-  static @Nullable Long integersBefore(Expiry expiry) {
-    return expiry.integersBefore() == Expiry.NEVER ? null : expiry.integersBefore();
-  }
-
-  static @Nullable ZonedDateTime datetimesBefore(Expiry expiry) {
-    return expiry.secondsBefore() == Expiry.NEVER
-        ? null
-        : dateTime(expiry.cutoff(TimeKind.DATETIME));
+  /** Exactly the times of a kind that are less than this have expired. Null if none has. */
+  static @Nullable Object firstKept(@Nullable Expiry expiry, TimeKind kind) {
+    TimePoint cutoff = expiry == null ? TimePoint.NEVER : expiry.cutoff(kind);
+    if (cutoff.equals(TimePoint.NEVER)) {
+      return null;
+    }
+    return switch (kind) {
+      case INTEGER -> cutoff.ceiling();
+      case WHOLE_FLOAT, FRACTIONAL_FLOAT -> cutoff.firstFloat();
+      case DATETIME -> dateTime(cutoff);
+      case LOCAL_DATETIME -> dateTime(cutoff).toLocalDateTime();
+      case DATE -> dateTime(cutoff).toLocalDate();
+    };
   }
 
   private static ZonedDateTime dateTime(TimePoint time) {

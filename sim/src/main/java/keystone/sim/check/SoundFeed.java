@@ -28,11 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What followers of the change feed read is exactly what committed, in order, with the rows that a
- * plain model has before and after each transaction (D1 to D5).
+ * plain model has before and after each transaction (D1 to D5, D7, D8).
  */
 final class SoundFeed {
   private final Catalog catalog;
   private final int partitions;
+  private final ToldCutoffs cutoffs;
   private final PlainRows rows = new PlainRows();
   private final List<Expected> all = new ArrayList<>();
 
@@ -43,7 +44,8 @@ final class SoundFeed {
       Map<String, ? extends @Nullable Object> event) {}
 
   /** Takes every part that has committed, in order. */
-  SoundFeed(List<ChangeFile.Part> parts, Catalog catalog, int partitions) {
+  SoundFeed(List<ChangeFile.Part> parts, Catalog catalog, int partitions, ToldCutoffs cutoffs) {
+    this.cutoffs = cutoffs;
     this.catalog = catalog;
     this.partitions = partitions;
     parts.stream()
@@ -110,21 +112,24 @@ final class SoundFeed {
     changes.forEach(rows::apply);
     ChangeFile.Part any = parts.getFirst();
     elements.forEach((key, change) -> {
-      if (!Objects.equals(state(change, before.get(key)), state(change, rows.get(key)))) {
+      PropertyMap earlier = cutoffs.unlessExpired(before.get(key), change, any.version());
+      PropertyMap later = cutoffs.unlessExpired(rows.get(key), change, any.version());
+      if (!Objects.equals(state(change, earlier), state(change, later))) {
         all.add(
             new Expected(
                 any.version(),
                 any.version() + "-" + any.id().session() + "-" + any.id().sequence(),
                 change.vertex().partition(partitions),
-                event(change, before::get)));
+                event(change, earlier, later, before::get)));
       }
     });
   }
 
   private Map<String, @Nullable Object> event(
-      Change change, Function<PlainRows.Key, @Nullable PropertyMap> earlier) {
-    PropertyMap before = earlier.apply(PlainRows.keyOf(change));
-    PropertyMap after = rows.get(PlainRows.keyOf(change));
+      Change change,
+      @Nullable PropertyMap before,
+      @Nullable PropertyMap after,
+      Function<PlainRows.Key, @Nullable PropertyMap> earlier) {
     Map<String, @Nullable Object> states = new HashMap<>();
     states.put("before", state(change, before));
     states.put("after", state(change, after));
@@ -132,7 +137,12 @@ final class SoundFeed {
     event.put("state", states);
     event.put("operation", before == null ? "c" : after == null ? "d" : "u");
     if (change instanceof Change.EdgeChange edge) {
-      Function<PlainRows.Key, @Nullable PropertyMap> ends = after == null ? earlier : rows::get;
+      Function<PlainRows.Key, @Nullable PropertyMap> ends =
+          key ->
+              rows.get(key) == null
+                      || (edge instanceof Change.AddEdge && earlier.apply(key) != null)
+                  ? earlier.apply(key)
+                  : rows.get(key);
       event.putAll(
           Map.of(
               "eventType",

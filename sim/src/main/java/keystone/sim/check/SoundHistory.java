@@ -54,6 +54,7 @@ public final class SoundHistory {
 
   private final CommittedChanges truth = new CommittedChanges();
   private final NavigableSet<Long> catalogVersions = new TreeSet<>();
+  private final ToldCutoffs cutoffs = new ToldCutoffs();
   private final Set<String> checkedEpochs = new HashSet<>();
   private final Map<String, List<String>> objectsOfCheckpoints = new HashMap<>();
   private MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
@@ -74,9 +75,12 @@ public final class SoundHistory {
     catalogVersions.add(state.image().catalog().version());
     for (BlobInfo object : bucket.list("history/epochs/").join()) {
       if (checkedEpochs.add(object.name())) {
-        check(Epoch.decode(fetch(object.name(), object.sizeBytes()), object.name()));
+        Epoch epoch = Epoch.decode(fetch(object.name(), object.sizeBytes()), object.name());
+        check(epoch);
+        cutoffs.onHeader(object.name(), epoch);
       }
     }
+    cutoffs.onEntry(state);
     // A deletion waits for many entries, so it is enough to look now and then.
     if (state.version() % 8 == 0) {
       bucket.list("history/checkpoints/").join().forEach(this::requireObjects);
@@ -97,7 +101,8 @@ public final class SoundHistory {
   public void checkFeed(List<FeedFollower.Stretch> stretches) {
     ClusterImage image = directory.image();
     stretches.forEach(
-        new SoundFeed(truth.between(0, Long.MAX_VALUE), image.catalog(), image.partitionCount())
+        new SoundFeed(
+                truth.between(0, Long.MAX_VALUE), image.catalog(), image.partitionCount(), cutoffs)
             ::check);
   }
 

@@ -129,8 +129,12 @@ final class CalmCluster {
 
   /** One at the format level before the newest. */
   static CalmCluster beforeUpgrade(int partitions) {
+    return beforeUpgrade(partitions, NodeSettings.tiny());
+  }
+
+  static CalmCluster beforeUpgrade(int partitions, NodeSettings settings) {
     return new CalmCluster(
-        1, new Scenario(3, 0, partitions, 2, false, List.of(Fault.UPGRADE)), NodeSettings.tiny());
+        1, new Scenario(3, 0, partitions, 2, false, List.of(Fault.UPGRADE)), settings);
   }
 
   /** Starts some work in a transaction of a proxy. */

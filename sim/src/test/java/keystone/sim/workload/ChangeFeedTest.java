@@ -1,20 +1,27 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import keystone.blob.BlobException;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.TransactionId;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Checked;
 import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
+import keystone.wire.history.FeedKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,12 +29,10 @@ import org.junit.jupiter.api.Test;
 final class ChangeFeedTest {
   private static final String ALTER = "ALTER DATABASE neo4j SET OPTION txLogEnrichment ";
   private static final String KINDS = "collect(event.eventType + event.operation)";
+  private static final NodeSettings SETTINGS =
+      NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2)));
 
-  private final CalmCluster cluster =
-      new CalmCluster(
-          4,
-          NodeSettings.tiny()
-              .with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2))));
+  private final CalmCluster cluster = new CalmCluster(4, SETTINGS);
   private Identity user = Identity.ANONYMOUS;
   private String from = "";
 
@@ -206,6 +211,56 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void aCursorFromBeforeAnUpgradeGivesTheSameEventsAfterIt() {
+    CalmCluster old = CalmCluster.beforeUpgrade(2, SETTINGS);
+    old.run(0, ALTER + "'FULL'");
+    String query =
+        "CALL db.cdc.query('%s', [{select: 'e'}, {select: 'expiry'}]) YIELD id RETURN id";
+    String start = old.run(0, "CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+    OpenTransaction.after(old, "CREATE (:B), (:B)", "CALL keystone.expireBefore('E', 'at', 1)")
+        .commit();
+    String all = old.run(0, query.formatted(start));
+    String first = all.substring(1, all.indexOf(']'));
+    old.finalizeUpgrade();
+
+    assertThat("[" + first + "]" + old.run(0, query.formatted(first)))
+        .isEqualTo(all)
+        .matches("(\\[[^]]+]){3}");
+  }
+
+  @Test
+  void aSmallQuotaGetsPastAnothersLargeWriteAndLargeRow() {
+    CalmCluster roomy =
+        new CalmCluster(1, NodeSettings.withMemory(64 << 20).with(SETTINGS.history()));
+    roomy.run(0, ALTER + "'FULL'");
+    String start = roomy.run(0, "CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+    for (int rows : List.of(3_000, 1)) {
+      Map<String, ?> write = Map.of("rows", (long) rows, "memo", "m".repeat(3_000_000 / rows));
+      roomy.await(
+          roomy.start(
+              0,
+              transaction ->
+                  CalmCluster.autoCommit(
+                      transaction,
+                      "CREATE (:Alert) FOREACH (i IN range(1, $rows) | CREATE (:B {memo: $memo}))",
+                      write)));
+    }
+    roomy.run(
+        0,
+        "CALL keystone.setUser('root', {password: 'a long password', role: 'admin', team: 'small'})");
+    roomy.run(
+        0, roomy.identityOf("root"), "CALL keystone.setTeam('small', {memoryBytes: 1048576})");
+
+    assertThat(
+            roomy.run(
+                0,
+                roomy.identityOf("root"),
+                "CALL db.cdc.query('%s', [{select: 'n', labels: ['Alert']}]) YIELD id RETURN count(*)"
+                    .formatted(start)))
+        .isEqualTo("[2]");
+  }
+
+  @Test
   void aConsumerStartsFromACheckpoint() {
     run("CREATE (:B)");
     run("CALL keystone.checkpoint('start')");
@@ -271,6 +326,115 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void anExpiryTellsTheExactCutoffOfEachKindOfTime() {
+    run("CALL keystone.expireBefore('E', 'at', 5.25)");
+    run("CALL keystone.expireBefore('F', 'at', datetime('1969-12-30T10:00:00.5Z'))");
+
+    assertThat(
+            events(
+                "[{select: 'expiry', type: 'E'}]",
+                "event.integersBefore, event.wholeFloatsBefore, event.floatsBefore, event.datesBefore"))
+        .isEqualTo("[6, 5.25, 5.25, null]");
+    assertThat(
+            events(
+                "[{select: 'expiry', type: 'F'}]",
+                "event.localDatetimesBefore, event.datesBefore, event.floatsBefore"))
+        .isEqualTo("[1969-12-30T10:00:00.500, 1969-12-30, null]");
+  }
+
+  @Test
+  void everyExpiryDuringAnOutageHasItsEventBeforeTheDeletesThatItAllows() {
+    run("MATCH (a:A {id: 1}) UNWIND range(10, 29) AS at CREATE (:B)-[:E {at: at}]->(a)");
+    from = one("CALL db.cdc.current()");
+    cluster.cluster.setBlobErrorRate(1);
+    for (int cutoff = 11; cutoff < 30; cutoff++) {
+      run("CALL keystone.expireBefore('E', 'at', %d)".formatted(cutoff));
+    }
+    cluster.cluster.setBlobErrorRate(0);
+    OpenTransaction.after(
+            cluster, "CALL keystone.expireBefore('E', 'at', 30)", "MATCH (b:B) DELETE b")
+        .commit();
+
+    assertThat(events("[{select: 'e'}, {select: 'expiry'}]", "event.eventType"))
+        .isEqualTo("[expiry]".repeat(20) + "[n]".repeat(20));
+  }
+
+  @Test
+  void anEdgeThatIsRenewedAfterItsExpiryIsCreatedAgainAndALateOneHasNoEvent() {
+    run(ALTER + "'DIFF'");
+    run("MATCH ()-[e:E]->() SET e.trust = 'high'");
+    run("CALL keystone.expireBefore('E', 'at', 1)");
+    from = one("CALL db.cdc.current()");
+    OpenTransaction renewal = OpenTransaction.after(cluster, "MATCH ()-[e:E]->() SET e.at = 9");
+    run("CALL keystone.expireBefore('E', 'at', 5)");
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    assertThat(renewal.commit()).isEqualTo("ok");
+    OpenTransaction.after(
+            cluster, "MATCH (a:A {id: 1}) CREATE (:B)-[:E {at: 2}]->(a)", "MATCH (b:B) DELETE b")
+        .commit();
+    run("MATCH ()-[e:E]->() SET e.at = 3");
+
+    assertThat(events("[]", "event.operation, event.state.after.properties"))
+        .isEqualTo("[c, {at=9, trust=high}][d, null]");
+  }
+
+  @Test
+  void aSelectorFindsAKeyOnEitherSideOfAChange() {
+    run("CREATE CONSTRAINT FOR (c:Card) REQUIRE (c.bank, c.number) IS KEY");
+    run("CREATE CONSTRAINT FOR ()-[h:HOLDS]-() REQUIRE h.ref IS KEY");
+    run("CREATE (:Lead {bank: 1, number: 1})-[:HOLDS {ref: 1}]->(:Card {bank: 1, number: 20})");
+    from = one("CALL db.cdc.current()");
+    run("MATCH (l:Lead)-[h]->(c) SET l:Card, c.number = 2, h.ref = 2 CREATE (c)-[:F]->(l)");
+
+    for (int number : List.of(1, 2, 20)) {
+      String card = "labels: ['Card'], key: {bank: 1, number: %d}".formatted(number);
+      assertThat(
+              events(
+                  "[{select: 'n', %s}, {select: 'r', start: {%<s}}, {select: 'r', end: {%<s}}]"
+                      .formatted(card),
+                  KINDS))
+          .isEqualTo("[[rc, nu, ru]]");
+    }
+    assertThat(events("[{select: 'r', key: {ref: 2}}]", KINDS)).isEqualTo("[[ru]]");
+  }
+
+  @Test
+  void keysGoByTheConstraintsAtTheCommitThoughItIsArchivedLater() {
+    run("CREATE (p:Person {email: 'a'})-[:F]->(p)");
+    events("[]", "id");
+    run("CREATE CONSTRAINT email FOR (p:Person) REQUIRE p.email IS KEY");
+    events("[]", "id");
+    run("CREATE (p:Person {email: 'b'})-[:F]->(p)");
+    run("DROP CONSTRAINT email");
+
+    assertThat(events("[]", "coalesce(event.start, event).keys"))
+        .isEqualTo("[{}][{}]" + "[{Person=[{email=b}]}]".repeat(2));
+  }
+
+  @Test
+  void aCursorNeitherTellsNorTakesAPlaceAmongHiddenChanges() {
+    run("CREATE (:B)");
+    String[] event =
+        events("[]", "id, txId / 1000000").replaceAll("[\\[\\]]", "").split(", ", 2);
+    ByteReader known = payloadOf(from);
+    ByteWriter forged = new ByteWriter();
+    forged.writeByte(known.readByte());
+    forged.writeLong(known.readLong());
+    forged.writeVarInt(known.readVarInt());
+    new FeedKey(Long.parseLong(event[1]), new TransactionId(1, 1), FeedKey.Kind.VERTEX_CREATED, 7)
+        .write(forged);
+    forged.writeVarInt(0);
+    forged.writeVarLong(0);
+    ByteWriter frame = new ByteWriter();
+    Checked.write(forged.toArray(), frame);
+
+    assertThat(payloadOf(event[0]).readByte()).as("the sealed format").isEqualTo(2);
+    assertRefused(
+        "CALL db.cdc.query('%s')".formatted(Base64.getUrlEncoder().encodeToString(frame.toArray())),
+        ErrorCode.INVALID_CURSOR);
+  }
+
+  @Test
   void aUserSeesOnlyWhatItsRightsAllowToday() {
     run("CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
     user = cluster.identityOf("root");
@@ -331,8 +495,13 @@ final class ChangeFeedTest {
 
   private String events(String selectors, String result) {
     return run(
-        "CALL db.cdc.query('%s', %s) YIELD id, seq, metadata, event RETURN %s"
+        "CALL db.cdc.query('%s', %s) YIELD id, txId, seq, metadata, event RETURN %s"
             .formatted(from, selectors, result));
+  }
+
+  private static ByteReader payloadOf(String cursor) {
+    return new ByteReader(
+        requireNonNull(Checked.read(new ByteReader(Base64.getUrlDecoder().decode(cursor)))));
   }
 
   private void assertRefused(String statement, ErrorCode... codes) {

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CutoffLog;
 import keystone.model.catalog.Tokens;
 import keystone.model.io.Level;
 import keystone.wire.history.Checkpoint;
@@ -64,7 +65,17 @@ final class LongReplayTest {
         .join();
     for (long after = 1; after <= EPOCHS; after++) {
       Epoch epoch =
-          new Epoch(level, after, after + 1, after, 1, "", catalog, List.of(), EpochLinks.NONE);
+          new Epoch(
+              level,
+              after,
+              after + 1,
+              after,
+              1,
+              "",
+              catalog,
+              List.of(),
+              EpochLinks.NONE,
+              CutoffLog.EMPTY);
       ByteBuffer header = epoch.encode();
       blobs.put(layout.epoch(epoch, header.remaining(), 7), header, Priority.DURABILITY).join();
     }

@@ -38,7 +38,10 @@ final class FeedCopy {
         Element before = element(event, "before");
         Element after = element(event, "after");
         Element held = after == null ? elements.remove(id) : elements.put(id, after);
-        if (!Objects.equals(held, before) && (before == null || isCompared(before))) {
+        // An edge that is brought back after its expiry is created again.
+        if (before == null
+            ? held != null && !hasExpired(held)
+            : !before.equals(held) && isCompared(before)) {
           return Optional.of(event + " follows " + held);
         }
       }
@@ -72,12 +75,15 @@ final class FeedCopy {
   }
 
   private boolean isCompared(Element element) {
-    return Collections.disjoint(element.names, imported)
-        && element.names.stream()
-            .flatMap(name -> Stream.ofNullable(expiries.get(name)))
-            .noneMatch(expiry ->
-                element.properties.get(expiry.get("property").asString()) instanceof Long time
-                    && time < expiry.get("integersBefore").asLong());
+    return Collections.disjoint(element.names, imported) && !hasExpired(element);
+  }
+
+  private boolean hasExpired(Element element) {
+    return element.names.stream()
+        .flatMap(name -> Stream.ofNullable(expiries.get(name)))
+        .anyMatch(expiry ->
+            element.properties.get(expiry.get("property").asString()) instanceof Long time
+                && time < expiry.get("integersBefore").asLong());
   }
 
   private static @Nullable Element element(Value event, String side) {

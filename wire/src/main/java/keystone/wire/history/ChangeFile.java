@@ -1,9 +1,9 @@
 package keystone.wire.history;
 
-import java.util.Comparator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;

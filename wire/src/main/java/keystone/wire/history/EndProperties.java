@@ -1,14 +1,14 @@
 package keystone.wire.history;
 
+import java.util.Arrays;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Feed;
 import keystone.model.catalog.LabelMarks;
-import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +28,33 @@ public record EndProperties(int[] tokens, Set<Integer> labels) {
       tokens.add(mark.property());
       labels.add(mark.carrier());
     }
-    for (Unique key : Feed.keyConstraints(catalog, false)) {
-      tokens.addAll(key.properties());
-      labels.add(key.label());
+    return new EndProperties(tokens.stream().mapToInt(token -> token).toArray(), labels)
+        .with(CommitSchema.of(catalog));
+  }
+
+  /** These, and those of a commit's keys, which may have been dropped since. */
+  public EndProperties with(CommitSchema schema) {
+    EndProperties all = this;
+    for (CommitSchema.Key key : schema.keys()) {
+      all = key.onEdges() || all.has(key) ? all : all.with(key);
     }
-    return new EndProperties(tokens.stream().mapToInt(token -> token).toArray(), labels);
+    return all;
+  }
+
+  private boolean has(CommitSchema.Key key) {
+    return labels.contains(key.labelOrType())
+        && key.properties().stream().allMatch(token -> Arrays.binarySearch(tokens, token) >= 0);
+  }
+
+  private EndProperties with(CommitSchema.Key key) {
+    Set<Integer> more = new TreeSet<>(labels);
+    more.add(key.labelOrType());
+    return new EndProperties(
+        IntStream.concat(Arrays.stream(tokens), key.properties().stream().mapToInt(token -> token))
+            .distinct()
+            .sorted()
+            .toArray(),
+        more);
   }
 
   /** Those that are set, given the value for each position of {@link #tokens}. */
@@ -42,6 +64,11 @@ public record EndProperties(int[] tokens, Set<Integer> labels) {
       found[at] = values.apply(at);
     }
     return PropertyMap.EMPTY.patched(new PropertyMap(tokens, found));
+  }
+
+  /** Those that a row has, if there is one. */
+  public PropertyMap in(@Nullable PropertyMap row) {
+    return row == null ? PropertyMap.EMPTY : among(at -> row.get(tokens[at]));
   }
 
   static EndProperties read(ByteReader in) {

@@ -3,6 +3,7 @@ package keystone.wire.history;
 import java.nio.ByteBuffer;
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CutoffLog;
 import keystone.model.io.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalog that at its end, if it has changed since its beginning
  * @param files in an order in which each partition's versions rise
  * @param links empty unless the change feed was on before it
+ * @param cutoffs from its beginning on, if the change feed is on. Release 0.3.0 neither wrote nor
+ *     reads them
  */
 public record Epoch(
     int level,
@@ -28,7 +31,8 @@ public record Epoch(
     String previous,
     @Nullable Catalog catalog,
     List<ChangeFileRef> files,
-    EpochLinks links) {
+    EpochLinks links,
+    CutoffLog cutoffs) {
   private static final int FORMAT = 2;
 
   public static Epoch decode(byte[] object, String name) {
@@ -43,7 +47,8 @@ public record Epoch(
         in.readOptional(Catalog::read),
         in.readList(ChangeFileRef::read),
         // Format 1 ends here.
-        in.remaining() == 0 ? EpochLinks.NONE : EpochLinks.read(in));
+        in.remaining() == 0 ? EpochLinks.NONE : EpochLinks.read(in),
+        in.remaining() == 0 ? CutoffLog.EMPTY : CutoffLog.read(in));
   }
 
   public ByteBuffer encode() {
@@ -59,6 +64,7 @@ public record Epoch(
           out.writeOptional(catalog, Catalog::write);
           out.writeList(files, ChangeFileRef::write);
           links.write(out);
+          cutoffs.write(out);
         });
   }
 }

@@ -3,6 +3,7 @@ package keystone.wire.history;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 
 /**
  * A place in the change feed, which is in the order of these fields (D3).
@@ -11,7 +12,8 @@ import keystone.model.io.ByteWriter;
  */
 public record FeedKey(long version, TransactionId transaction, Kind kind, long order)
     implements Comparable<FeedKey> {
-  /** Stands for the directory's own changes, which follow the commits of their version. */
+  // These stand for the directory's own changes, before and after the commits of a version.
+  private static final TransactionId FIRST = new TransactionId(0, 0);
   private static final TransactionId LAST = new TransactionId(Long.MAX_VALUE, 0);
 
   public static final FeedKey PAST_ALL = endOf(Long.MAX_VALUE);
@@ -34,8 +36,12 @@ public record FeedKey(long version, TransactionId transaction, Kind kind, long o
     return new FeedKey(version, LAST, Kind.END, 0);
   }
 
-  public static FeedKey ofExpiry(long version, int type) {
-    return new FeedKey(version, LAST, Kind.EXPIRY, type);
+  /**
+   * An expiry precedes the commits of its version, which may rely on it (D8). In an epoch of the
+   * first level it follows them, since a proxy of that level may have given out its cursors.
+   */
+  public static FeedKey ofExpiry(long version, int type, int level) {
+    return new FeedKey(version, Level.SECOND.isIn(level) ? FIRST : LAST, Kind.EXPIRY, type);
   }
 
   /** The first of its transaction. */

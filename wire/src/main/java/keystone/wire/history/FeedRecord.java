@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What one partition knows of an event (D2). It is stored as its fields in order.
  *
  * @param partition that of the vertex, or of the edge's start, which decides the event's shard
- * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, or the {@link
- *     EndProperties} of an edge's end
+ * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, or an {@link End}
  */
 public record FeedRecord(FeedKey key, int partition, byte[] body) {
   private static final int OVERHEAD_BYTES = 160;
@@ -80,6 +79,29 @@ public record FeedRecord(FeedKey key, int partition, byte[] body) {
       end.write(out);
       out.writeOptional(before, PropertyMap::write);
       out.writeOptional(after, PropertyMap::write);
+    }
+  }
+
+  /**
+   * The {@link EndProperties} of an edge's end on each side of a transaction. They are the same if
+   * the vertex exists on only one. It is stored as those before a deletion, or after any other
+   * change of the edge, and then the others if they differ. Release 0.3.0 knew only the first.
+   */
+  public record End(PropertyMap before, PropertyMap after) {
+    public static final End BARE = new End(PropertyMap.EMPTY, PropertyMap.EMPTY);
+
+    public static End read(FeedKey.Kind kind, ByteReader in) {
+      PropertyMap first = PropertyMap.read(in);
+      PropertyMap other = in.remaining() == 0 ? first : PropertyMap.read(in);
+      return kind == FeedKey.Kind.EDGE_DELETED ? new End(first, other) : new End(other, first);
+    }
+
+    public void write(FeedKey.Kind kind, ByteWriter out) {
+      boolean isDeletion = kind == FeedKey.Kind.EDGE_DELETED;
+      (isDeletion ? before : after).write(out);
+      if (!before.equals(after)) {
+        (isDeletion ? after : before).write(out);
+      }
     }
   }
 

@@ -2,8 +2,10 @@ package keystone.wire.history;
 
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CutoffLog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.Decisions;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param delta for {@code ImageDelta.decode}
  * @param decisions the unfinished ones (R5)
  * @param lost the partitions whose nodes have all come back without them (Q1)
+ * @param cutoffs those that the archive lacks (D8)
  */
 public record HistoryReply(
     long id,
@@ -31,7 +34,8 @@ public record HistoryReply(
     @Nullable Catalog catalog,
     byte[] delta,
     Decisions decisions,
-    List<Integer> lost)
+    List<Integer> lost,
+    CutoffLog cutoffs)
     implements Message {
   public static final int TAG = 51;
 
@@ -57,7 +61,8 @@ public record HistoryReply(
         in.readOptional(Catalog::read),
         in.readBytes(),
         Decisions.read(in),
-        in.readList(ByteReader::readVarInt));
+        in.readList(ByteReader::readVarInt),
+        in.has(Level.SECOND) ? CutoffLog.read(in) : CutoffLog.EMPTY);
   }
 
   @Override
@@ -73,5 +78,8 @@ public record HistoryReply(
     out.writeBytes(delta);
     decisions.write(out);
     out.writeList(lost, (partition, to) -> to.writeVarInt(partition));
+    if (out.has(Level.SECOND)) {
+      cutoffs.write(out);
+    }
   }
 }
