@@ -2,6 +2,7 @@ package keystone.cypher;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Query;
 import keystone.cypher.ast.Statement;
@@ -25,7 +26,7 @@ public final class Cypher {
 
   /** The same, with procedures, and the labels or types that each of its name parameters gives. */
   public static CheckedStatement compile(
-      String text, Map<String, List<String>> names, Procedure.Finder procedures) {
+      String text, Map<String, Optional<List<String>>> names, Procedure.Finder procedures) {
     Parsed parsed = StatementParser.parse(text, names, procedures);
     Statement statement = parsed.statement();
     boolean writes = true;

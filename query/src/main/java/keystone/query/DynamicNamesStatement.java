@@ -3,6 +3,7 @@ package keystone.query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import keystone.cypher.TokenNames;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -85,8 +86,13 @@ record DynamicNamesStatement(
               .toList();
     }
     QueryStatement.checkGiven(given, parameters);
-    Map<String, List<String>> names = new HashMap<>();
-    given.forEach(parameter -> names.put(parameter, DynamicNames.in(parameters.get(parameter))));
+    Map<String, Optional<List<String>>> names = new HashMap<>();
+    given.forEach(parameter ->
+        names.put(
+            parameter,
+            Optional.<Object>ofNullable(parameters.get(parameter))
+                .filter(DynamicNames::areIn)
+                .map(DynamicNames::in)));
     PreparedStatement variant =
         names.isEmpty() ? shape : engine.variant(text, names, graph.catalog());
     Summary summary = variant.run(graph, parameters, sink);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.Cypher;
 import keystone.cypher.Mode;
@@ -21,7 +22,7 @@ public final class QueryEngine {
   private static final int REDACTED_CHARS = 1_000;
 
   /** A text, with the labels and types that its parameters give. */
-  private record Variant(String text, Map<String, List<String>> names) {}
+  private record Variant(String text, Map<String, Optional<List<String>>> names) {}
 
   private final Editions editions = Editions.withoutCutoffs();
 
@@ -51,7 +52,8 @@ public final class QueryEngine {
   }
 
   /** As {@link #prepare}, once it is known which labels and types its parameters give. */
-  PreparedStatement variant(String text, Map<String, List<String>> names, Catalog catalog) {
+  PreparedStatement variant(
+      String text, Map<String, Optional<List<String>>> names, Catalog catalog) {
     Variant key = new Variant(text, names);
     PreparedStatement prepared = cache.getIfPresent(key);
     if (prepared == null) {
@@ -66,7 +68,8 @@ public final class QueryEngine {
     return 4096 + Math.max(48 * text.length(), 32 * expandedSize);
   }
 
-  private PreparedStatement compile(String text, Map<String, List<String>> names, Catalog catalog) {
+  private PreparedStatement compile(
+      String text, Map<String, Optional<List<String>>> names, Catalog catalog) {
     try {
       CheckedStatement checked = Cypher.compile(text, names, Procedures::named);
       int sizeBytes = sizeBytes(text, checked.expandedSize());

@@ -10,6 +10,7 @@ import keystone.cypher.type.StaticType;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.value.ValueType;
+import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,13 @@ final class Apoc {
     List<?> list = optional(index, List.class, List.of());
     growth.add(Lists.copyBytes(list.size()));
     return list;
+  }
+
+  /** A value's key in a table, whose entry is counted. */
+  @Nullable Object keyOf(@Nullable Object value) {
+    environment.checkpoint();
+    growth.add(Growth.ENTRY_BYTES);
+    return Values.groupingKey(value);
   }
 
   /** A map, or the properties of a vertex or an edge. */

@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The JSON functions of {@code apoc.convert}. */
 final class ApocJson {
-  /** APOC takes names without quotes, and single quotes. */
+  /** APOC takes names without quotes, single quotes, comments and NaN. */
   private static final JsonFactory LENIENT =
       new JsonFactoryBuilder(JsonValues.JSON)
-          .enable(JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES, JsonReadFeature.ALLOW_SINGLE_QUOTES)
+          .enable(
+              JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES,
+              JsonReadFeature.ALLOW_SINGLE_QUOTES,
+              JsonReadFeature.ALLOW_JAVA_COMMENTS,
+              JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
 
   private final Apoc call;

@@ -54,7 +54,7 @@ final class ApocLists {
               list,
               call.optional(1, Boolean.class, false) ? Integer.MAX_VALUE : 1,
               new ArrayList<>());
-      case COLL_PAIRS -> isNull ? null : zip(list, list, 1, list.size());
+      case COLL_PAIRS -> isNull ? null : zip(list, list, 1, list.size() > 1 ? list.size() : 0);
       case COLL_PAIRS_MIN -> isNull ? null : zip(list, list, 1, list.size() - 1);
       case COLL_ZIP ->
           isNull || call.value(1) == null
@@ -83,12 +83,6 @@ final class ApocLists {
     return Values.order(one, other, call.environment.vertexOrder());
   }
 
-  private @Nullable Object keyOf(@Nullable Object value) {
-    call.environment.checkpoint();
-    call.growth.add(Growth.ENTRY_BYTES);
-    return Values.groupingKey(value);
-  }
-
   /** Where the second argument is. Null is nowhere. */
   private IntStream positions(List<?> list) {
     return IntStream.range(0, list.size())
@@ -98,13 +92,14 @@ final class ApocLists {
   /** The items that are among some others, or those that are not. */
   private List<?> among(List<?> items, List<?> others, boolean wanted) {
     Set<@Nullable Object> keys = new HashSet<>();
-    others.forEach(other -> keys.add(keyOf(other)));
-    return items.stream().filter(item -> keys.contains(keyOf(item)) == wanted).toList();
+    others.forEach(other -> keys.add(call.keyOf(other)));
+    return items.stream().filter(item -> keys.contains(call.keyOf(item)) == wanted).toList();
   }
 
   private Stream<List<@Nullable Object>> groups(List<?> list) {
     Map<@Nullable Object, List<@Nullable Object>> groups = new LinkedHashMap<>();
-    list.forEach(item -> groups.computeIfAbsent(keyOf(item), _ -> new ArrayList<>(1)).add(item));
+    list.forEach(
+        item -> groups.computeIfAbsent(call.keyOf(item), _ -> new ArrayList<>(1)).add(item));
     return groups.values().stream();
   }
 

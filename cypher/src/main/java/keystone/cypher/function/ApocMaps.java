@@ -3,7 +3,7 @@ package keystone.cypher.function;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
 /** {@code apoc.map}. */
@@ -76,19 +75,30 @@ final class ApocMaps {
 
   private void clean() {
     Set<?> keys = keys();
-    Set<@Nullable Object> values = new HashSet<>();
+    Map<@Nullable Object, List<Object>> listed = new HashMap<>();
     call.list(2).stream()
         .filter(Objects::nonNull)
-        .forEach(value -> values.add(Values.groupingKey(value)));
+        .forEach(
+            value -> listed.computeIfAbsent(call.keyOf(value), _ -> new ArrayList<>(1)).add(value));
     call.mapOf(call.value(0))
         .forEach((key, value) -> {
+          // Here a float does not equal an integer.
           if (!keys.contains(key)
               && value != null
-              && !values.contains(Values.groupingKey(value))
-              && !values.contains(Conversions.toText(value))) {
+              && !listed.getOrDefault(call.keyOf(value), List.of()).contains(value)
+              && !listed.containsKey(textOf(value))) {
             put(key, value);
           }
         });
+  }
+
+  /** Null for a list or a map that is not empty. */
+  private static @Nullable String textOf(@Nullable Object value) {
+    return value == null
+        ? null
+        : value.equals(List.of()) || value.equals(Map.of())
+            ? value.toString()
+            : Conversions.toText(value);
   }
 
   private void putAllBut(Map<?, ?> map, Set<?> keys) {
@@ -111,12 +121,13 @@ final class ApocMaps {
       inner.putAllBut(nested, keys);
       return inner.result.isEmpty() ? null : inner.result;
     }
-    if (!(value instanceof List<?> items) || items.isEmpty()) {
+    if (!(value instanceof List<?> items)) {
       return value;
     }
     List<@Nullable Object> left = new ArrayList<>();
     for (Object item : items) {
-      Object kept = without(item, keys);
+      call.growth.add(Growth.ELEMENT_BYTES);
+      Object kept = item instanceof Map<?, ?> ? without(item, keys) : item;
       if (kept != null || item == null) {
         left.add(kept);
       }
@@ -135,7 +146,7 @@ final class ApocMaps {
 
   private void putPair(List<?> pair) {
     if (!pair.isEmpty()) {
-      put(pair.getFirst(), pair.size() > 1 ? pair.get(1) : null);
+      put(textOf(pair.getFirst()), pair.size() > 1 ? pair.get(1) : null);
     }
   }
 

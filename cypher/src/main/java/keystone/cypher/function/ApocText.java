@@ -2,6 +2,7 @@ package keystone.cypher.function;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -31,7 +32,9 @@ final class ApocText {
       case TEXT_REPLACE, TEXT_REGREPLACE -> search(call, matcher -> replaced(call, matcher));
       case TEXT_SPLIT -> search(call, matcher -> split(call, matcher));
       case TEXT_REGEX_GROUPS -> search(call, matcher -> groups(call, matcher));
-      case TEXT_CAPITALIZE -> StringUtils.capitalize(copied(call));
+      case TEXT_CAPITALIZE ->
+          StringUtils.left(copied(call), 1).toUpperCase(Locale.ROOT)
+              + StringUtils.substring(call.text(0), 1);
       case TEXT_CAPITALIZE_ALL -> WordUtils.capitalize(copied(call).trim(), ' ');
       case TEXT_DECAPITALIZE -> StringUtils.uncapitalize(copied(call));
       case TEXT_LPAD -> padding(call) + call.text(0);

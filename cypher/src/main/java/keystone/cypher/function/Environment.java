@@ -46,6 +46,11 @@ public interface Environment {
     return Comparator.naturalOrder();
   }
 
+  /** Whether a vertex has the id that an algorithm gave for another, which has been deleted. */
+  default boolean succeedsProjected(VertexId vertex) {
+    return false;
+  }
+
   default String elementIdOf(VertexId vertex) {
     return ElementIds.of(vertex);
   }

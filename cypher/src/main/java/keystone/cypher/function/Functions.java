@@ -109,6 +109,10 @@ public final class Functions {
           onGraphValue(function, arguments[0], environment);
       case KEYS, PROPERTIES, SIZE, CHAR_LENGTH, IS_EMPTY, HEAD, LAST, TAIL, REVERSE ->
           onCollection(function, arguments[0], environment);
+      case AS_NODE ->
+          arguments[0] instanceof VertexId vertex && !environment.succeedsProjected(vertex)
+              ? vertex
+              : null;
       case RANGE -> Lists.range(arguments);
       case TO_BOOLEAN, TO_BOOLEAN_OR_NULL -> Conversions.toBoolean(arguments[0]);
       case TO_INTEGER -> Conversions.toInteger(arguments[0], false);

@@ -26,6 +26,9 @@ public enum ScalarFunction {
   RELATIONSHIPS("relationships(PATH): LIST<RELATIONSHIP>"),
   LENGTH("length(PATH): INTEGER"),
 
+  /** It is given the vertex that has the id, which the parser has a subquery find. */
+  AS_NODE("gds.util.asNode(ANY): NODE"),
+
   COALESCE("coalesce(ANY...): ANY"),
   NULL_IF("nullIf(ANY, ANY): ANY"),
   SIZE("size(LIST|STRING): INTEGER"),
@@ -225,7 +228,7 @@ public enum ScalarFunction {
 
   /** Whether it reads the properties of any vertex or edge within its arguments by itself. */
   public boolean readsElements() {
-    return this == CONVERT_TO_JSON || family == Apoc.Family.MAP;
+    return this == AS_NODE || this == CONVERT_TO_JSON || family == Apoc.Family.MAP;
   }
 
   Apoc.@Nullable Family apocFamily() {

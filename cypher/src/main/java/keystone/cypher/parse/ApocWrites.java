@@ -26,6 +26,7 @@ final class ApocWrites {
   private final Conversion conversion;
   private final CallClauseContext call;
   private final Expression.Variable element;
+  private final List<Projection.Item> boundFirst = new ArrayList<>();
 
   ApocWrites(Conversion conversion, CallClauseContext call) {
     this.conversion = conversion;
@@ -44,6 +45,9 @@ final class ApocWrites {
   }
 
   private List<Clause> mergeNode(List<Expression> given) {
+    if (given.get(1).equals(NOTHING)) {
+      throw conversion.invalid(call, "Merging a node takes at least one identifying property");
+    }
     PathPattern.Node node =
         new PathPattern.Node(
             element.name(),
@@ -53,10 +57,9 @@ final class ApocWrites {
   }
 
   private List<Clause> mergeRelationship(List<Expression> given) {
-    List<Projection.Item> ends =
+    List<PathPattern.Node> ends =
         Stream.of(0, 4)
-            .map(at ->
-                new Projection.Item(given.get(at), conversion.hiddenName(List.of(call, at)), true))
+            .map(at -> new PathPattern.Node(bound(given.get(at)).name(), null, null))
             .toList();
     PathPattern.Link edge =
         new PathPattern.Relationship(
@@ -65,19 +68,25 @@ final class ApocWrites {
             identity(given.get(2)),
             PathPattern.Arrow.RIGHT,
             null);
-    return List.of(
-        new Clause.With(Projection.of(false, ends), null),
-        merge(
-            ends.stream().map(end -> new PathPattern.Node(end.name(), null, null)).toList(),
-            List.of(edge),
-            given.get(3),
-            given.get(5)));
+    return List.of(merge(ends, List.of(edge), given.get(3), given.get(5)));
   }
 
   private List<Clause> addLabels(List<Expression> given) {
+    Expression labels = bound(unlessNull(given.get(1), new Expression.ListLiteral(List.of())));
     return List.of(
         new Clause.Unwind(given.get(0), element.name()),
-        new Clause.Update(List.of(new Assignment.SetDynamicLabels(element, given.get(1), true))));
+        new Clause.Update(List.of(new Assignment.SetDynamicLabels(element, labels, true))));
+  }
+
+  /** A variable for an argument, which gets its value before the call writes anything. */
+  private Expression.Variable bound(Expression argument) {
+    String name = conversion.hiddenName(List.of(call, boundFirst.size()));
+    boundFirst.add(new Projection.Item(argument, name, true));
+    return new Expression.Variable(name);
+  }
+
+  private static Expression unlessNull(Expression value, Expression otherwise) {
+    return new Expression.FunctionCall(ScalarFunction.COALESCE, List.of(value, otherwise));
   }
 
   private Clause merge(
@@ -92,11 +101,10 @@ final class ApocWrites {
   }
 
   private List<Assignment> adding(Expression properties) {
-    Expression orNothing =
-        new Expression.FunctionCall(ScalarFunction.COALESCE, List.of(properties, NOTHING));
     return properties.equals(NOTHING)
         ? List.of()
-        : List.of(new Assignment.SetProperties(element, orNothing, false));
+        : List.of(
+            new Assignment.SetProperties(element, bound(unlessNull(properties, NOTHING)), false));
   }
 
   private Expression identity(Expression properties) {
@@ -131,6 +139,9 @@ final class ApocWrites {
     }
     String name = yields.getFirst().variable();
     List<Clause> clauses = new ArrayList<>(body);
+    if (!boundFirst.isEmpty()) {
+      clauses.addFirst(new Clause.With(Projection.of(false, List.copyOf(boundFirst)), null));
+    }
     clauses.add(
         new Clause.With(
             Projection.of(false, List.of(new Projection.Item(element, name, true))),

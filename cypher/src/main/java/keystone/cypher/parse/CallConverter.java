@@ -159,9 +159,11 @@ final class CallConverter {
             List.of(any),
             new Expression.Binary(BinaryOperator.EQUAL, id, new Expression.Variable(variable)));
     Query found = new Query.Single(List.of(match, new Clause.Return(Projection.of(List.of(node)))));
-    return new Expression.FunctionCall(
-        ScalarFunction.HEAD,
-        List.of(new Expression.Subquery(Expression.SubqueryKind.COLLECT, found)));
+    Expression vertex =
+        new Expression.FunctionCall(
+            ScalarFunction.HEAD,
+            List.of(new Expression.Subquery(Expression.SubqueryKind.COLLECT, found)));
+    return new Expression.FunctionCall(ScalarFunction.AS_NODE, List.of(vertex));
   }
 
   private void checkCount(ParseTree call, Signature signature, int count) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import keystone.cypher.TokenNames;
@@ -34,7 +35,7 @@ final class Conversion {
   private final StatementText text;
   private final Positions positions;
   private final Procedure.Finder procedures;
-  private final Map<String, List<String>> givenNames;
+  private final Map<String, Optional<List<String>>> givenNames;
   private final Set<String> propertyNames = new HashSet<>();
   private int height;
   private int steps;
@@ -45,7 +46,7 @@ final class Conversion {
   Conversion(
       StatementText text,
       Positions positions,
-      Map<String, List<String>> givenNames,
+      Map<String, Optional<List<String>>> givenNames,
       Procedure.Finder procedures) {
     this.procedures = procedures;
     this.text = text;
@@ -190,12 +191,16 @@ final class Conversion {
 
   /**
    * The labels or types that {@code $($parameter)} stands for: a placeholder, until it is given.
+   * Empty if each row must work them out: for any other source, and for a value that is no name.
    */
-  List<String> namesGivenBy(String parameter, ParseTree context) {
+  Optional<List<String>> namesGivenBy(Expression source, ParseTree context) {
+    if (!(source instanceof Expression.Parameter(String parameter))) {
+      return Optional.empty();
+    }
     nameParameters.add(parameter);
-    List<String> names =
-        givenNames.getOrDefault(parameter, List.of(TokenNames.placeholder(parameter)));
-    names.forEach(_ -> step(context));
+    Optional<List<String>> names =
+        givenNames.getOrDefault(parameter, Optional.of(List.of(TokenNames.placeholder(parameter))));
+    names.orElse(List.of()).forEach(_ -> step(context));
     return names;
   }
 

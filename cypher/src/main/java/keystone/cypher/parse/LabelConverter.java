@@ -46,8 +46,6 @@ final class LabelConverter {
   private LabelExpression dynamic(DynamicAnyAllExpressionContext context) {
     Expression source = conversion.expression(context.expression());
     LabelExpression.Dynamic dynamic = new LabelExpression.Dynamic(source, context.ANY() != null);
-    return source instanceof Expression.Parameter(String parameter)
-        ? dynamic.with(conversion.namesGivenBy(parameter, context))
-        : dynamic;
+    return conversion.namesGivenBy(source, context).map(dynamic::with).orElse(dynamic);
   }
 }

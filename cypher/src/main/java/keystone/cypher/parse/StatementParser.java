@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import keystone.cypher.Mode;
 import keystone.cypher.Optimisation;
@@ -35,7 +36,7 @@ public final class StatementParser {
 
   /** The statement's tree, or a {@link KeystoneException} that says where the text goes wrong. */
   public static Parsed parse(
-      String text, Map<String, List<String>> names, Procedure.Finder procedures) {
+      String text, Map<String, Optional<List<String>>> names, Procedure.Finder procedures) {
     if (text.length() > Limits.TEXT_CHARS) {
       throw Limits.exceeded("characters", Limits.TEXT_CHARS, "; pass large values as parameters");
     }

@@ -170,11 +170,11 @@ final class WriteConverter {
       switch (item instanceof DynamicLabelTypeContext outer ? outer.dynamicExpression() : item) {
         case DynamicExpressionContext dynamic -> {
           Expression source = conversion.expression(dynamic.expression());
-          if (source instanceof Expression.Parameter(String parameter)) {
-            names.addAll(conversion.namesGivenBy(parameter, dynamic));
-          } else {
-            items.add(new Assignment.SetDynamicLabels(target, source, present));
-          }
+          conversion
+              .namesGivenBy(source, dynamic)
+              .ifPresentOrElse(
+                  names::addAll,
+                  () -> items.add(new Assignment.SetDynamicLabels(target, source, present)));
         }
         case LabelTypeContext label -> names.add(conversion.tokenName(label.symbolicNameString()));
         default -> names.add(conversion.tokenName(item));

@@ -110,7 +110,8 @@ public final class CreationStamps {
         .toList();
   }
 
-  private static Map<VertexId, Long> stampsOf(Execution execution, List<VertexId> vertices) {
+  /** Those of the vertices that exist. */
+  public static Map<VertexId, Long> stampsOf(Execution execution, List<VertexId> vertices) {
     int[] property = {token(execution.catalog())};
     ReadSpec spec =
         new ReadSpec.Fetch(List.of(), new Projection(false, false, property, false, false));
@@ -129,11 +130,12 @@ public final class CreationStamps {
     return stamps;
   }
 
-  static long stampIn(PropertyMap row, Catalog catalog) {
+  public static long stampIn(PropertyMap row, Catalog catalog) {
     return stampIn(row.get(token(catalog)));
   }
 
-  private static long stampIn(@Nullable Object property) {
+  /** What the value of the property says. */
+  public static long stampIn(@Nullable Object property) {
     return property instanceof Long stamp ? stamp : NONE;
   }
 

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keystone.cypher.function.Environment;
 import keystone.model.ErrorCode;
@@ -46,6 +48,7 @@ public final class Execution implements Environment, AutoCloseable {
   private @Nullable Runnable passTurn;
   private Guess guess = Guess.FOUND;
   private @Nullable HashedIds hashedIds;
+  private BiPredicate<VertexId, Long> isSuccessor = (_, _) -> false;
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
   public Execution(Graph graph, int constantCount, @Nullable Profile profile) {
@@ -125,6 +128,24 @@ public final class Execution implements Environment, AutoCloseable {
       }
     } finally {
       passTurn = null;
+    }
+  }
+
+  /**
+   * Runs tasks by turns. Each is given the means to pass its turn on, and keeps it otherwise.
+   * Meanwhile no task beside their caller has a turn.
+   */
+  public void interleave(List<Consumer<Runnable>> tasks) {
+    Runnable ownPassTurn = passTurn;
+    Memory.Scope shared = memory.scope();
+    Turns turns = new Turns();
+    Runnable plain = () -> pass(turns, shared);
+    Runnable passing = profile == null ? plain : profile.keepingEachTasksStep(plain);
+    passTurn = null;
+    try {
+      turns.run(tasks.stream().<Runnable>map(task -> () -> task.accept(passing)).toList());
+    } finally {
+      passTurn = ownPassTurn;
     }
   }
 
@@ -337,6 +358,21 @@ public final class Execution implements Environment, AutoCloseable {
   @Override
   public @Nullable Object asMap(@Nullable Object value) {
     return entities().asMap(value);
+  }
+
+  /**
+   * Notes that an algorithm has given ids.
+   *
+   * @param test tells by its stamp whether a vertex has its id from a deleted one that was
+   *     projected
+   */
+  public void takeIdsFrom(BiPredicate<VertexId, Long> test) {
+    isSuccessor = test;
+  }
+
+  @Override
+  public boolean succeedsProjected(VertexId vertex) {
+    return isSuccessor.test(vertex, CreationStamps.stampIn(entities().row(vertex), catalog()));
   }
 
   @Override

@@ -92,6 +92,17 @@ public final class Profile {
     return chargedTo(counts, open.apply(counting));
   }
 
+  /** For tasks that take turns. One that starts finds the step that is running now. */
+  Runnable keepingEachTasksStep(Runnable passTurn) {
+    Counts shared = current;
+    return () -> {
+      Counts own = current;
+      current = shared;
+      passTurn.run();
+      current = own;
+    };
+  }
+
   Sink returningToCaller(Sink output) {
     return chargedTo(current, output);
   }

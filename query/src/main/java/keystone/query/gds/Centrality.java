@@ -6,7 +6,10 @@ import keystone.cypher.function.Operators;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
-/** Degrees and PageRank, as Neo4j's library defines them. Only positive weights count. */
+/**
+ * Degrees and PageRank, as Neo4j's library defines them. Only positive weights count towards a
+ * degree.
+ */
 public final class Centrality {
   private Centrality() {}
 
@@ -40,14 +43,16 @@ public final class Centrality {
         boolean passesOn = round == 1 || added[vertex] > tolerance;
         converged &= !passesOn;
         ranks[vertex] += added[vertex];
-        sent[vertex] = passesOn ? damping * added[vertex] / degrees[vertex] : 0;
+        sent[vertex] =
+            passesOn && degrees[vertex] > 0 ? damping * added[vertex] / degrees[vertex] : 0;
         added[vertex] = 0;
         graph.step();
       }
       if (converged || round == mostRounds) {
         return scored(graph, ranks, List.of(round, converged));
       }
-      graph.forEachEdge((from, to, weight) -> added[to] += weight > 0 ? weight * sent[from] : 0);
+      graph.forEachEdge(
+          (from, to, weight) -> added[to] += sent[from] > 0 ? weight * sent[from] : 0);
     }
   }
 

@@ -3,8 +3,8 @@ package keystone.query.gds;
 import java.util.Arrays;
 
 /**
- * Each vertex's distinct neighbours in one direction. Parallel edges are one, with their weights
- * summed.
+ * Each vertex's distinct neighbours in one direction. As in Neo4j's library, loops do not count,
+ * and of parallel edges only the first does.
  */
 record Neighbours(int[] starts, int[] ends, int[] vertices, double[] weights) {
   /** Those that point to each vertex, or that it points to. */
@@ -20,7 +20,7 @@ record Neighbours(int[] starts, int[] ends, int[] vertices, double[] weights) {
             starts, graph.newInts(graph.size()), graph.newInts(count), graph.newDoubles(count));
     System.arraycopy(starts, 0, all.ends, 0, graph.size());
     graph.forEachEdge((from, to, weight) -> {
-      if (weight > 0) {
+      if (from != to) {
         int at = all.ends[incoming ? to : from]++;
         all.vertices[at] = incoming ? from : to;
         all.weights[at] = weight;
@@ -45,8 +45,6 @@ record Neighbours(int[] starts, int[] ends, int[] vertices, double[] weights) {
           lastPlace[neighbour] = kept;
           vertices[kept] = neighbour;
           weights[kept++] = weights[at];
-        } else if (graph.isWeighted()) {
-          weights[lastPlace[neighbour]] += weights[at];
         }
         graph.step();
       }

@@ -31,6 +31,9 @@ public final class NodeSimilarity {
   /** What each shares with the vertex in hand. */
   private final double[] shared;
 
+  /** For each, one more than the last vertex in hand that had a neighbour in common with it. */
+  private final int[] lastMetBy;
+
   /** Two vertices' numbers. */
   public record Pair(int one, int other, double similarity) {}
 
@@ -66,6 +69,7 @@ public final class NodeSimilarity {
     incoming = Neighbours.of(graph, true);
     sizes = graph.newDoubles(graph.size());
     shared = graph.newDoubles(graph.size());
+    lastMetBy = graph.newInts(graph.size());
     graph
         .members()
         .filter(vertex ->
@@ -107,7 +111,8 @@ public final class NodeSimilarity {
       for (int in = incoming.starts()[item]; in < incoming.ends()[item]; in++) {
         int other = incoming.vertices()[in];
         if (other != vertex && compared.get(other)) {
-          if (shared[other] == 0) {
+          if (lastMetBy[other] != vertex + 1) {
+            lastMetBy[other] = vertex + 1;
             met.add(other);
           }
           shared[other] += metric.sharedBy(outgoing.weights()[out], incoming.weights()[in]);
@@ -119,6 +124,7 @@ public final class NodeSimilarity {
     met.forEach(other -> {
       double similarity = metric.of(shared[other], sizes[vertex], sizes[other]);
       shared[other] = 0;
+
       if (similarity >= cutoff && similarity > 0) {
         keep(new Pair(vertex, other, similarity), best, topK);
       }

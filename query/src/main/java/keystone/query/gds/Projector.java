@@ -3,6 +3,7 @@ package keystone.query.gds;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.ValueType;
 import keystone.query.batch.Columns;
+import keystone.query.execution.CreationStamps;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
@@ -37,7 +39,7 @@ public final class Projector {
   private static final String ALL = "*";
 
   // With the room that growing arrays and tables keep.
-  private static final int VERTEX_BYTES = 48;
+  private static final int VERTEX_BYTES = 60;
   private static final int CELL_BYTES = 12;
   private static final int SCAN_BYTES = 128;
 
@@ -45,6 +47,7 @@ public final class Projector {
   private final Catalog catalog;
   private final Memory.Reservation memory;
   private final VertexColumn vertices = new VertexColumn(0);
+  private final LongArrayList stamps = new LongArrayList();
   private final Long2IntOpenHashMap numberById = new Long2IntOpenHashMap();
   private final List<ReadSpec> scans = new ArrayList<>();
 
@@ -52,6 +55,9 @@ public final class Projector {
 
   public Projector(Execution execution) {
     this.execution = execution;
+    if (CreationStamps.token(execution.catalog()) == Catalog.UNKNOWN) {
+      execution.graph().createStampToken();
+    }
     catalog = execution.catalog();
     memory = execution.reserve();
     numberById.defaultReturnValue(-1);
@@ -70,7 +76,14 @@ public final class Projector {
       Settings.byName(ofEdges, "type")
           .forEach((name, own) -> types.put(name, readType(name, own, sharedProperties)));
       return new ProjectedGraph(
-          vertices, numberById, labels, types, scans, memory.bytes(), execution.statementTime());
+          vertices,
+          stamps,
+          numberById,
+          labels,
+          types,
+          scans,
+          memory.bytes(),
+          execution.statementTime());
     } catch (KeystoneException e) {
       throw e.code() != ErrorCode.LIMIT_EXCEEDED
           ? e
@@ -97,22 +110,28 @@ public final class Projector {
     }
     BitSet members = new BitSet();
     for (LabelScan scan : carriers) {
-      Projection ids = new Projection(true, false, new int[0], false, false);
+      Projection ids =
+          new Projection(true, false, new int[] {CreationStamps.token(catalog)}, false, false);
       forEachRow(
           new ReadSpec.Scan(scan.carrier(), scan.filters(), Limit.NONE.withStable(true), ids),
-          (rows, row) -> members.set(add(rows.vertices().get(row))));
+          (rows, row) ->
+              members.set(
+                  add(
+                      rows.vertices().get(row),
+                      CreationStamps.stampIn(rows.property(0).get(row)))));
     }
     memory.grow(members.size() / Byte.SIZE);
     return members;
   }
 
-  private int add(VertexId vertex) {
+  private int add(VertexId vertex, long stamp) {
     int known = numberById.putIfAbsent(execution.idOf(vertex), vertices.size());
     if (known >= 0) {
       return known;
     }
     memory.grow(VERTEX_BYTES + Footprint.of(vertex.text()));
     vertices.add(vertex);
+    stamps.add(stamp);
     return vertices.size() - 1;
   }
 

@@ -83,7 +83,8 @@ public final class Settings {
   /** A name, a list of names or a map from names to their settings, as such a map. */
   static Map<String, Settings> byName(@Nullable Object given, String shorthand) {
     Map<String, Settings> all = new TreeMap<>();
-    List<@Nullable Object> items = new ArrayList<>(Collections.singletonList(given));
+    List<@Nullable Object> items = new ArrayList<>();
+    items.add(given);
     for (int at = 0, names = 0; at < items.size(); at++) {
       switch (items.get(at)) {
         case String name -> all.put(name, new Settings(Map.of()));

@@ -60,6 +60,12 @@ public final class Subgraph {
     return graph.vertices().get(number);
   }
 
+  /** Whether a vertex with this stamp has taken the key of one that was projected. */
+  public boolean isSuccessor(VertexId vertex, long stamp) {
+    int number = graph.numberById().get(idOf(vertex));
+    return number >= 0 && graph.stamps().getLong(number) != stamp;
+  }
+
   /** The number of the member with that id. */
   int numberOf(long id) {
     int number = graph.numberById().get(id);

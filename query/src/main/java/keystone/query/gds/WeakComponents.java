@@ -19,7 +19,7 @@ public final class WeakComponents {
     int[] parents = graph.newInts(graph.size());
     Arrays.setAll(parents, vertex -> vertex);
     graph.forEachEdge((from, to, weight) -> {
-      if (weight > threshold) {
+      if (threshold <= 0 || weight > threshold) {
         int one = rootOf(from, parents);
         int other = rootOf(to, parents);
         parents[Math.max(one, other)] = Math.min(one, other);

@@ -54,7 +54,9 @@ final class CreatePlanner {
   private static boolean isJoinable(List<PathPattern> patterns) {
     Mentions mentions = new Mentions();
     patterns.forEach(mentions::add);
-    return !mentions.subquery && patterns.stream().allMatch(path -> path.variable() == null);
+    return !mentions.subquery
+        && patterns.stream()
+            .allMatch(path -> path.variable() == null && path.nameSources().isEmpty());
   }
 
   /** Its patterns with every element named, and their subqueries worked out. */

@@ -132,6 +132,12 @@ final class Effects {
         || meet(created, other.read);
   }
 
+  /** Whether this may set any property, and the other sets some. */
+  boolean mayOverwrite(Effects other) {
+    Part any = new Part(Kind.PROPERTY, null);
+    return changed.contains(any) && meet(Set.of(any), other.changed);
+  }
+
   /** Creations commute with each other. No other two writes of one part do. */
   private boolean conflictsWith(Effects other) {
     return disturbs(other)

@@ -126,6 +126,32 @@ final class LabelPlanner {
   }
 
   /**
+   * The same, but any unless the tests require that label by its name. Otherwise it is the only one
+   * just as long as no schema command brings another name, and the order of pages must not go by
+   * that.
+   */
+  int namedSoleLabel(List<LabelExpression> tests) {
+    int sole = soleLabel(tests);
+    return sole < 0 || required(tests).anyMatch(catalog.labels().name(sole)::equals)
+        ? sole
+        : ReadSpec.ANY_LABEL;
+  }
+
+  /** The labels that some tests name, and that a vertex must have to pass them. */
+  Stream<String> required(List<LabelExpression> tests) {
+    return tests.stream()
+        .flatMap(test ->
+            switch (test) {
+              case LabelExpression.Name(String name) -> Stream.of(name);
+              case LabelExpression.IdentifiedBy(int label) ->
+                  Stream.of(catalog.labels().name(label));
+              case LabelExpression.AllOf(var parts) -> required(parts);
+              case LabelExpression.AnyOf(var parts) when parts.size() == 1 -> required(parts);
+              default -> Stream.empty();
+            });
+  }
+
+  /**
    * A predicate on marks that is true for the vertices of one identifying label that pass. Null if
    * the id decides, or if it would have to name every mark.
    */

@@ -55,11 +55,6 @@ final class PageOrder {
     return plain;
   }
 
-  /** Notes that an index or a constraint has had a say in the route. */
-  void noteIndex() {
-    route.mayBeDetour = true;
-  }
-
   /** Comes just before the steps that bind a node or a link. */
   void move(Kind kind, String name) {
     sortAtEndOfDetour();
@@ -85,7 +80,7 @@ final class PageOrder {
    */
   boolean bindStartOfDetour(ShortlistPlanner shortlists, Predicates predicates) {
     Move start = detour == null || !plain ? null : detour.plainMove(route.moves.size());
-    if (start == null || !start.kind().scansVertices()) {
+    if (start == null || start.kind() != Kind.VERTICES) {
       return false;
     }
     String node = names.get(start.position());
@@ -95,14 +90,10 @@ final class PageOrder {
     }
     move(start.kind(), node);
     int label = predicates.labelOf(node);
-    int[] labels =
-        start.kind() == Kind.VERTICES
-            ? new int[] {label}
-            : predicates.possibleLabels(node).stream().toArray();
     int slot = builder.newSlot();
     builder.add(
         new PagedStartStep(
-            labels, predicates.copyConstant(node, label), slot, shortlist, Text.name(node)));
+            label, predicates.copyConstant(node, label), slot, shortlist, Text.name(node)));
     builder.scope.bind(node, new Binding.Vertex(slot, label, false));
     return true;
   }
@@ -127,9 +118,7 @@ final class PageOrder {
     Binding bound = scope.get(names.get(move.position()));
     if (!(bound instanceof Binding.Edge(EdgeSlots edge, _))) {
       Evaluator vertex = bound.value();
-      return move.kind() == Kind.VERTICES_BY_LABEL
-          ? List.of(numberOf(vertex, VertexId::label), hashOf(vertex), vertex)
-          : List.of(hashOf(vertex), vertex);
+      return List.of(hashOf(vertex), vertex);
     }
     Link link = pattern.links.get(move.position() - pattern.nodes.size());
     Evaluator from = scope.get(link.from(move.kind() == Kind.HOP_BACK)).value();

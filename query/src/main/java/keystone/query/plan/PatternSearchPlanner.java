@@ -122,7 +122,7 @@ final class PatternSearchPlanner {
 
   void plan() {
     Route route = new Route(builder.pipeline);
-    route.mayBeDetour = !builder.context.catalog.uniques().isEmpty();
+
     givenEnds.forEach(
         end -> route.moves.add(new Route.Move(Route.Kind.UNSORTABLE, end, new BitSet())));
     builder.context.routes.put(source, route);
@@ -319,7 +319,7 @@ final class PatternSearchPlanner {
       }
     }
     int label =
-        builder.context.labels.soleLabel(
+        builder.context.labels.namedSoleLabel(
             node.labels() == null ? List.of() : List.of(node.labels()));
     if (builder.scope.has(name)
         || equated.stream().anyMatch(key -> builder.context.isKey(label, key))

@@ -158,20 +158,21 @@ final class Predicates {
         labelTermsOf(node).stream().map(Predicates::labelsIn).toList());
   }
 
+  /** As the statement has them, with none turned into a test of marks. */
+  List<LabelExpression> labelsWrittenOn(String node) {
+    return labelTests.getOrDefault(node, List.of());
+  }
+
   /** The identifying labels that a node may have. */
   BitSet possibleLabels(String node) {
-    return builder
-        .context
-        .labels
-        .passing(new LabelExpression.AllOf(labelTests.getOrDefault(node, List.of())))
-        .may();
+    return builder.context.labels.passing(new LabelExpression.AllOf(labelsWrittenOn(node))).may();
   }
 
   /** Whether only vertices that have the label can match a node. */
   boolean mustHave(String node, String label) {
     LabelExpression name = new LabelExpression.Name(label);
     int sole = labelOf(node);
-    return labelTests.getOrDefault(node, List.of()).contains(name)
+    return labelsWrittenOn(node).contains(name)
         || (sole >= 0 && builder.context.labels.passing(name).must().get(sole));
   }
 

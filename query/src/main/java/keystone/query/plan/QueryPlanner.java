@@ -179,7 +179,7 @@ final class QueryPlanner {
     }
     Builder inner = builder.nested(builder.scope.copy());
     match(inner, List.of(match));
-    builder.add(new ApplyStep(inner.pipeline, true));
+    builder.add(ApplyStep.ofOptionalMatch(inner.pipeline));
     builder.adopt(inner, true);
   }
 

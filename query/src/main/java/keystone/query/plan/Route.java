@@ -8,24 +8,19 @@ import keystone.query.execution.Pipeline;
 /** The order in which one plan binds the nodes and links of a MATCH, and so that of its rows. */
 final class Route {
   final List<Move> moves = new ArrayList<>();
-  boolean mayBeDetour;
+
   private final Pipeline pipeline;
   private int steps;
 
   /** By what the results of a move are ordered. */
   enum Kind {
     VERTICES,
-    VERTICES_BY_LABEL,
     EDGES,
     HOP,
     HOP_BACK,
     /** Paths, and vertices from a list, come in an order that no sort can restore. */
     UNSORTABLE,
-    UNSORTABLE_BACK;
-
-    boolean scansVertices() {
-      return this == VERTICES || this == VERTICES_BY_LABEL;
-    }
+    UNSORTABLE_BACK
   }
 
   /**
@@ -47,8 +42,8 @@ final class Route {
     return pipeline.stopsEarlyAfter(steps);
   }
 
-  /** Whether a page shows an order that indexes may have changed. Ask once the plan is made. */
+  /** Whether a page shows its order. Ask once the plan is made. */
   boolean isPaged() {
-    return mayBeDetour && pipeline.isStableAfter(steps);
+    return pipeline.isStableAfter(steps);
   }
 }

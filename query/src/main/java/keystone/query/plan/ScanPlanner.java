@@ -18,6 +18,7 @@ import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
@@ -35,13 +36,15 @@ import keystone.query.read.ScannedEdges;
 import keystone.query.read.ScannedVertices;
 import keystone.query.read.VertexRead;
 import keystone.query.relational.ApplyStep;
-import keystone.query.relational.UnionStep;
+import keystone.query.relational.VertexUnionStep;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a MATCH by going through all vertices of a label, or all edges of a type. */
 final class ScanPlanner {
   /** Past this many labels, one scan of everything beats a scan or a lookup for each. */
   private static final int MOST_LABELS_APART = 16;
+
+  static final int MERIT_OF_A_LOOKUP = Integer.MAX_VALUE - 1;
 
   private final Builder builder;
   private final PlanContext context;
@@ -57,9 +60,9 @@ final class ScanPlanner {
 
   /** How narrow a scan for a node is likely to be. Higher is better. */
   int merit(String node) {
-    int label = predicates.labelOf(node);
-    int tests = selectivity(node, false, label);
-    return tests + (label == ReadSpec.ANY_LABEL ? 0 : 2);
+    boolean labelled =
+        context.labels.required(predicates.labelsWrittenOn(node)).findAny().isPresent();
+    return merit(node, false, predicates.labelOf(node), labelled ? 2 : 0);
   }
 
   /** The same for a link, or -1 if it is not one edge of one type between two new nodes. */
@@ -74,9 +77,7 @@ final class ScanPlanner {
       return -1;
     }
     // With no tests, it beats a node only if that has no label either.
-    int token = context.catalog.types().token(type);
-    return selectivity(link.name(), true, token)
-        + (constraintFinding(link.name(), token) == null ? 2 : 1 << 10);
+    return merit(link.name(), true, context.catalog.types().token(type), 2);
   }
 
   /** A unique constraint whose entries find the edges that a variable can be, or null. */
@@ -91,7 +92,10 @@ final class ScanPlanner {
 
   void scan(String node) {
     int label = predicates.labelOf(node);
-    if (label == ReadSpec.ANY_LABEL
+    boolean byUnnamedKey =
+        label != context.labels.namedSoleLabel(predicates.labelsWrittenOn(node))
+            && isByKey(node, label);
+    if ((label == ReadSpec.ANY_LABEL || byUnnamedKey)
         && context.uses(Optimisation.NARROW_SCANS)
         && scanEachLabel(node)) {
       return;
@@ -180,19 +184,11 @@ final class ScanPlanner {
     List<Predicates.Term> taken = new ArrayList<>(predicates.labelTermsOf(node));
     taken.forEach(term -> labels.and(context.labels.passing(Predicates.labelsIn(term)).may()));
     List<Predicates.Test> tests = predicates.testsOn(node);
-    boolean byKey =
-        tests.stream()
-            .anyMatch(
-                test -> test.isExact() && !predicates.isStored(ReadSpec.ANY_LABEL, test.key()));
-    if (labels.cardinality() > MOST_LABELS_APART || (!byKey && labels.cardinality() == all)) {
+    if (labels.cardinality() > MOST_LABELS_APART
+        || (!isByKey(node, ReadSpec.ANY_LABEL) && labels.cardinality() == all)) {
       return false;
     }
-    boolean listed =
-        tests.stream()
-            .anyMatch(test ->
-                test.comparison() == Comparison.IN
-                    && !predicates.isStored(ReadSpec.ANY_LABEL, test.key()));
-    order.move(listed ? Route.Kind.UNSORTABLE : Route.Kind.VERTICES_BY_LABEL, node);
+    order.move(Route.Kind.VERTICES, node);
     // A term that may yet fail stays, since the rest of the MATCH may reject its row.
     tests.stream()
         .map(Predicates.Test::term)
@@ -204,10 +200,15 @@ final class ScanPlanner {
     int slot = union.newSlot();
     List<Pipeline> parts =
         labels.stream().mapToObj(label -> part(union, node, label, terms, slot)).toList();
-    union.add(new UnionStep(parts, new int[] {slot}, false));
+    union.add(new VertexUnionStep(parts, slot));
     builder.add(new ApplyStep(union.pipeline, false));
     bindVertex(node, slot);
     return true;
+  }
+
+  private boolean isByKey(String node, int label) {
+    return predicates.testsOn(node).stream()
+        .anyMatch(test -> test.isExact() && !predicates.isStored(label, test.key()));
   }
 
   private Pipeline part(Builder union, String node, int label, List<Expression> terms, int slot) {
@@ -234,24 +235,36 @@ final class ScanPlanner {
     return null;
   }
 
-  /** Higher for more tests, for equalities, and above all for tests that an index can answer. */
-  private int selectivity(String variable, boolean onEdges, int labelOrType) {
-    Map<String, String> indexes = context.indexes(onEdges, labelOrType, _ -> true);
-    int sum = 0;
-    if (!order.isPlain()
-        && SearchPlanner.find(context, predicates, variable, onEdges, labelOrType) != null) {
-      order.noteIndex();
-      sum += 4 * 16;
+  /**
+   * Higher for more tests, for equalities, and above all for tests that an index can answer. Only
+   * here do indexes and constraints have a say in where a MATCH starts.
+   */
+  private int merit(String variable, boolean onEdges, int labelOrType, int ofName) {
+    Stream<Predicates.Test> tests = predicates.testsOn(variable).stream();
+    if (order.isPlain()) {
+      // Whether a further label has become a test of a mark goes by the catalog's names.
+      long further =
+          context.labels.required(predicates.labelsWrittenOn(variable)).distinct().skip(1).count();
+      return ofName
+          + 16 * (int) further
+          + meritOfTests(tests.filter(test -> !LabelMarks.isMark(test.key())), Set.of());
     }
-    for (Predicates.Test test : predicates.testsOn(variable)) {
-      boolean indexed =
-          !order.isPlain()
-              && indexes.containsKey(test.key())
-              && PushedFilter.suitsIndex(test.comparison());
-      if (indexed) {
-        order.noteIndex();
-      }
-      sum += (test.isExact() ? 16 : 4) * (indexed ? 16 : 1);
+    if (!onEdges && UniqueSeek.find(variable, context, predicates, Unique::isReady) != null) {
+      return MERIT_OF_A_LOOKUP;
+    }
+    return ofName
+        + meritOfTests(tests, context.indexes(onEdges, labelOrType, _ -> true).keySet())
+        + (SearchPlanner.find(context, predicates, variable, onEdges, labelOrType) == null
+            ? 0
+            : 4 * 16)
+        + (onEdges && constraintFinding(variable, labelOrType) != null ? 1 << 10 : 0);
+  }
+
+  private static int meritOfTests(Stream<Predicates.Test> tests, Set<String> indexed) {
+    int sum = 0;
+    for (Predicates.Test test : tests.toList()) {
+      boolean served = indexed.contains(test.key()) && PushedFilter.suitsIndex(test.comparison());
+      sum += (test.isExact() ? 16 : 4) * (served ? 16 : 1);
     }
     return sum;
   }

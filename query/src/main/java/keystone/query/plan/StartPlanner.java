@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
 import keystone.model.catalog.Unique;
@@ -107,10 +108,16 @@ final class StartPlanner {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
       int label = predicates.labelOf(node);
+      // The parts of a scan of several labels are merged by hash.
+      boolean isPart =
+          predicates.labelsWrittenOn(node).contains(new LabelExpression.IdentifiedBy(label));
       Evaluator ids =
           Call.pure(
               List.of(predicates.take(keys).operand()),
-              (v, execution) -> idsOf(label, v[0], execution));
+              (v, execution) -> {
+                List<VertexId> listed = idsOf(label, v[0], execution);
+                return isPart ? listed.stream().sorted(VertexId.BY_HASH).toList() : listed;
+              });
       bind(node, builder.unwind(ids, node), label);
       checkExists(node);
     } else if (elementIds != null) {
@@ -121,7 +128,7 @@ final class StartPlanner {
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
       checkExists(node);
     } else if (seek != null) {
-      order.noteIndex();
+
       order.move(Route.Kind.VERTICES, node);
       bind(node, seek.plan(builder, predicates), predicates.labelOf(node));
     } else if (numbers != null) {
@@ -145,12 +152,9 @@ final class StartPlanner {
     if (keyTest(node, Comparison.IN) != null
         || idTest(node, ScalarFunction.ELEMENT_ID) != null
         || idTest(node, ScalarFunction.ID) != null) {
-      return Integer.MAX_VALUE - 1;
+      return ScanPlanner.MERIT_OF_A_LOOKUP;
     }
-    if (!order.isPlain() && UniqueSeek.find(node, context, predicates, Unique::isReady) != null) {
-      order.noteIndex();
-      return Integer.MAX_VALUE - 1;
-    }
+
     return scans.merit(node);
   }
 
@@ -159,7 +163,7 @@ final class StartPlanner {
   }
 
   private Predicates.@Nullable Test keyTest(String node, Comparison comparison) {
-    int label = predicates.labelOf(node);
+    int label = context.labels.namedSoleLabel(predicates.labelsWrittenOn(node));
     for (Predicates.Test test : predicates.testsOn(node)) {
       if (context.uses(Optimisation.KEY_LOOKUPS)
           && test.comparison() == comparison

@@ -6,26 +6,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.cypher.TokenNames;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.column.VertexColumn;
-import keystone.model.read.ReadInput;
-import keystone.model.read.ReadSpec;
-import keystone.model.read.Rows;
 import keystone.model.value.EdgeValue;
 import keystone.query.batch.Batch;
+import keystone.query.execution.CreationStamps;
 import keystone.query.execution.Execution;
 import keystone.query.gds.NodeSimilarity;
 import keystone.query.gds.ProjectedGraph;
 import keystone.query.gds.Settings;
 import keystone.query.gds.Subgraph;
 import keystone.query.gds.VertexValues;
-import keystone.query.graph.Guess;
-import keystone.query.graph.Read;
 
 /**
  * One call of an algorithm. It writes as any statement does, and passes over what has been deleted.
@@ -44,6 +40,7 @@ final class GdsRun {
     ProjectedGraph projected = call.management().projectedGraphs().get(call.name(0));
     projected.scans().forEach(execution.graph()::noteRecalled);
     graph = new Subgraph(execution, projected, settings);
+    execution.takeIdsFrom(graph::isSuccessor);
   }
 
   long idOf(int vertex) {
@@ -114,21 +111,20 @@ final class GdsRun {
 
   private BitSet presentAmong(int[] vertices) {
     BitSet present = new BitSet();
-    int together = 16 * Batch.ROWS;
-    for (int from = 0; from < vertices.length; from += together) {
-      VertexId[] some =
-          Arrays.stream(vertices, from, Math.min(vertices.length, from + together))
-              .mapToObj(graph::vertex)
-              .toArray(VertexId[]::new);
-      try (Read read =
-          execution.open(
-              ReadSpec.Fetch.EXISTENCE, ReadInput.of(VertexColumn.of(some)), Guess.NONE)) {
-        for (Rows rows = read.next(); rows != null; rows = read.next()) {
-          for (int group = 0; group < rows.groupCount(); group++) {
-            present.set(vertices[from + rows.input(group)]);
+
+    for (int from = 0; from < vertices.length; from += Batch.ROWS) {
+      int[] some = Arrays.copyOfRange(vertices, from, Math.min(vertices.length, from + Batch.ROWS));
+      execution.withoutGuessing(() -> {
+        Map<VertexId, Long> stamps =
+            CreationStamps.stampsOf(
+                execution, Arrays.stream(some).mapToObj(graph::vertex).toList());
+        for (int vertex : some) {
+          Long stamp = stamps.get(graph.vertex(vertex));
+          if (stamp != null && !graph.isSuccessor(graph.vertex(vertex), stamp)) {
+            present.set(vertex);
           }
         }
-      }
+      });
     }
     return present;
   }

@@ -3,7 +3,6 @@ package keystone.query.read;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.VertexId;
@@ -22,7 +21,7 @@ import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the vertices of some labels in the stable order, but may leave out those that start no
+ * Gives the vertices of a label, or all, in the stable order, but may leave out those that start no
  * match. If matches are many, a scan soon fills a page. If they are few, a {@link Shortlist} soon
  * has them all. So the two take turns, each longer than the last, and the whole costs a few times
  * as much as the better one.
@@ -33,25 +32,21 @@ public final class PagedStartStep extends StreamingStep {
   private static final int GROWTH = 3;
 
   private final List<PushedFilter> filters;
-  private final int[] labels;
+  private final int label;
   private final int slot;
   private final Shortlist shortlist;
   private final String name;
-  private final Comparator<VertexId> order;
+
   private int firstTurnRows;
 
-  /** Takes labels in ascending order, or only {@link ReadSpec#ANY_LABEL}. */
+  /** Takes a label or {@link ReadSpec#ANY_LABEL}. */
   public PagedStartStep(
-      int[] labels, List<PushedFilter> filters, int slot, Shortlist shortlist, String name) {
+      int label, List<PushedFilter> filters, int slot, Shortlist shortlist, String name) {
     this.filters = filters;
-    this.labels = labels;
+    this.label = label;
     this.slot = slot;
     this.shortlist = shortlist;
     this.name = name;
-    order =
-        labels.length == 1
-            ? VertexId.BY_HASH
-            : Comparator.comparingInt(VertexId::label).thenComparing(VertexId.BY_HASH);
   }
 
   @Override
@@ -68,10 +63,8 @@ public final class PagedStartStep extends StreamingStep {
     Run run = new Run(execution, batch, next);
     for (int row = 0; row < batch.size(); row++) {
       run.moveTo(row);
-      for (int label : labels) {
-        if (!run.scan(label)) {
-          return run.wanted;
-        }
+      if (!run.scan()) {
+        return run.wanted;
       }
     }
     return true;
@@ -108,7 +101,7 @@ public final class PagedStartStep extends StreamingStep {
     }
 
     /** Returns false if nothing is left to do for the batch. */
-    boolean scan(int label) {
+    boolean scan() {
       if (endsByShortlist()) {
         return false;
       }
@@ -174,13 +167,15 @@ public final class PagedStartStep extends StreamingStep {
       int[] left =
           IntStream.range(0, vertices.size())
               .filter(at ->
-                  last == null || rows.getInt(at) > 0 || order.compare(vertices.get(at), last) > 0)
+                  last == null
+                      || rows.getInt(at) > 0
+                      || VertexId.BY_HASH.compare(vertices.get(at), last) > 0)
               .toArray();
       IntArrays.mergeSort(
           left,
           (a, b) -> {
             int byRow = Integer.compare(rows.getInt(a), rows.getInt(b));
-            return byRow != 0 ? byRow : order.compare(vertices.get(a), vertices.get(b));
+            return byRow != 0 ? byRow : VertexId.BY_HASH.compare(vertices.get(a), vertices.get(b));
           });
       if (left.length > 0) {
         give(

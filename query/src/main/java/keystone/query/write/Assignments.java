@@ -70,7 +70,16 @@ public record Assignments(
     }
   }
 
+  Assignments part(int from, int to) {
+    return new Assignments(items.subList(from, to), dependent, vertices, seeks);
+  }
+
   Prepared prepare(Execution execution, Batch batch) {
+    return prepare(execution, batch, execution.replacements().count());
+  }
+
+  /** Takes the count of replacements at which the batch's vertices were right. */
+  Prepared prepare(Execution execution, Batch batch, int since) {
     if (!dependent) {
       List<Prepared> all = new ArrayList<>(items.size());
       for (Item item : items) {
@@ -78,21 +87,14 @@ public record Assignments(
       }
       return row -> all.forEach(item -> item.apply(row));
     }
-    load(execution, batch);
-    int since = execution.replacements().count();
-    return row -> applyInTurn(execution, items, batch, row, since);
-  }
-
-  /** Fetches the vertices that dependent items read. */
-  void load(Execution execution, Batch batch) {
     if (batch.size() > 1) {
       execution.entities().load(Evaluator.evaluateAll(vertices, batch, execution));
     }
+    return row -> applyInTurn(execution, batch, row, since);
   }
 
-  /** Takes the count of replacements at which the batch's vertices were right. */
-  void applyInTurn(Execution execution, List<Item> some, Batch batch, int row, int since) {
-    for (Item item : some) {
+  private void applyInTurn(Execution execution, Batch batch, int row, int since) {
+    for (Item item : items) {
       Batch one = batch.select(new int[] {row}, 1);
       if (seeks) {
         Creation.takeOfferedKeys(execution);

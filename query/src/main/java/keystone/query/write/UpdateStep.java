@@ -15,14 +15,14 @@ import keystone.query.execution.Sink;
  */
 public final class UpdateStep extends WritingStep {
   private final Assignments assignments;
-  private final List<List<Assignments.Item>> stages = new ArrayList<>();
+  private final List<Assignments> stages = new ArrayList<>();
 
   /** Takes the number of items in each stage. */
   public UpdateStep(Assignments assignments, List<Integer> stageSizes) {
     this.assignments = assignments;
     int from = 0;
     for (int size : stageSizes) {
-      stages.add(assignments.items().subList(from, from + size));
+      stages.add(assignments.part(from, from + size));
       from += size;
     }
   }
@@ -70,29 +70,33 @@ public final class UpdateStep extends WritingStep {
 
   private void writeInStages(Execution execution, Batch batch) {
     int since = execution.replacements().count();
-    boolean fits = batch.size() <= Batch.ROWS;
-    if (fits) {
-      assignments.load(execution, batch);
-    }
-    for (int from = 0, to; from < batch.size(); from = to) {
-      to = endOfOrigin(batch, from);
-      int[] origin = IntStream.range(from, to).toArray();
-      for (List<Assignments.Item> stage : stages) {
+    if (batch.size() > Batch.ROWS) {
+      for (Assignments stage : stages) {
         Sink applying =
             rows -> {
-              execution.checkpoint();
               try (Memory.Scope _ = execution.memory().enter()) {
-                if (!fits) {
-                  assignments.load(execution, rows);
-                }
-                for (int row = 0; row < rows.size(); row++) {
-                  assignments.applyInTurn(execution, stage, rows, row, since);
-                }
+                apply(execution, stage.prepare(execution, rows, since), 0, rows.size());
               }
               return true;
             };
-        applying.acceptRows(batch, origin, origin.length);
+        applying.acceptAll(batch);
       }
+      return;
+    }
+    List<Assignments.Prepared> prepared =
+        stages.stream().map(stage -> stage.prepare(execution, batch, since)).toList();
+    for (int from = 0, to; from < batch.size(); from = to) {
+      to = endOfOrigin(batch, from);
+      for (Assignments.Prepared stage : prepared) {
+        apply(execution, stage, from, to);
+      }
+    }
+  }
+
+  private static void apply(Execution execution, Assignments.Prepared stage, int from, int to) {
+    execution.checkpoint();
+    try (Memory.Scope _ = execution.memory().enter()) {
+      IntStream.range(from, to).forEach(stage::apply);
     }
   }
 

@@ -1,0 +1,93 @@
+package keystone.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No schema command changes a page, not even by the names or keys that it brings. */
+final class SchemaAndPagesTest {
+  private static final List<String> COMMANDS =
+      Stream.concat(
+              Stream.of(
+                  "CREATE INDEX FOR (n:Archived) ON (n.p)",
+                  "CREATE INDEX FOR (n:Mule) ON (n.p)",
+                  "CREATE CONSTRAINT FOR (n:Group) REQUIRE n.g IS UNIQUE",
+                  "CREATE INDEX FOR (n:B) ON (n.g)"),
+              IntStream.range(0, 14).mapToObj("CREATE INDEX FOR (n:Empty%d) ON (n.p)"::formatted))
+          .toList();
+
+  private final MemoryDatabase database = new MemoryDatabase(1);
+
+  SchemaAndPagesTest() {
+    database.run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
+    database.run(
+        "UNWIND range(0, 19) AS i CREATE (:A:Mule {id: i, g: i % 2})<-[:R {n: i}]-(:B {id: i, g: i % 3})");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (x {g: 1})",
+        "MATCH (x) WHERE x.g IN [2, 0]",
+        "MATCH (x) WHERE x.id IN [9, 3, 7, 1, 12]",
+        "MATCH (x) WHERE NOT x:Archived",
+        "MATCH (x:%)",
+        "MATCH (x:!B)--(y)",
+        "MATCH (y)--(x:A|Archived)",
+        "MATCH (x:Mule), (y:B)",
+        "MATCH (x:Mule)<-[:R]-(y)",
+        "MATCH (x:Mule) WHERE x.id IN [9, 3, 7, 1, 12]",
+        "MATCH (y:B {g: 0}), (z:B)-->(x:Mule) WHERE x.id IN [9, 3, 7]",
+        "UNWIND [2, 1] AS g MATCH (x {g: g})",
+        "UNWIND [3, 1, 3] AS i OPTIONAL MATCH (x {id: i})"
+      })
+  void pagesStayTheSame(String match) {
+    List<?> before = pagesOf(match);
+    for (String command : COMMANDS) {
+      database.run(command);
+      assertThat(pagesOf(match)).as(command).isEqualTo(before);
+    }
+  }
+
+  private List<?> pagesOf(String match) {
+    return Stream.of(
+            "%s RETURN * LIMIT 7", "PROFILE %s RETURN * SKIP 2", "%s RETURN * ORDER BY x.g LIMIT 9")
+        .map(form -> database.run(form.formatted(match)).rows())
+        .toList();
+  }
+
+  @Test
+  void aConstraintOnEdgesChangesNoPage() {
+    assertSamePage(
+        "CREATE CONSTRAINT FOR ()-[s:S]-() REQUIRE s.i IS UNIQUE",
+        "UNWIND range(1, 20) AS i CREATE (:A {id: i})-[:S {i: i}]->(:B {g: 0, h: 0})",
+        "MATCH (b:B {g: 0, h: 0})<-[s:S]-() WHERE s.i IN range(1, 20) RETURN s.i LIMIT 9");
+  }
+
+  /** Nothing builds a constraint in memory, so it comes before the data. */
+  private static void assertSamePage(String constraint, String data, String query) {
+    List<?> pages =
+        Stream.of("RETURN 1", constraint)
+            .map(command -> {
+              MemoryDatabase each = new MemoryDatabase(1);
+              List.of("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE", command, data)
+                  .forEach(each::run);
+              return each.run(query).rows();
+            })
+            .toList();
+    assertThat(pages.getLast()).isEqualTo(pages.getFirst()).isNotEqualTo(List.of());
+  }
+
+  @Test
+  void aLimitEndsTheScansOfSeveralLabels() {
+
+    assertThat(database.run("MATCH (x:A|B) RETURN elementId(x) LIMIT 5").graph().rowsRead())
+        .isLessThanOrEqualTo(10);
+  }
+}
