@@ -46,7 +46,7 @@ final class PatternSearchPlanner {
   private final Set<String> sought = new HashSet<>();
   private final Clause.Match source;
   private boolean namesRepeat;
-  private boolean ignoresConstraints;
+  private final boolean usesConstraints;
 
   /** Takes a pattern that has a name, as have all its parts. */
   PatternSearchPlanner(
@@ -57,18 +57,14 @@ final class PatternSearchPlanner {
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
     this.source = source;
-    // Where it starts decides the order of pages, unless it finds at most one path.
+    // Its direction decides the order of pages, and which of several shortest paths comes first.
     Routes routes = builder.context.routes;
-    this.ignoresConstraints =
-        (routes.plain || routes.detourOf(source) != null)
-            && !(areBothNamed() && pattern.selector().keepsOne());
-    int preference = selectivity(last).compareTo(selectivity(0));
-    boolean bothNamed = areBothNamed();
+    boolean plain = routes.plain || routes.detourOf(source) != null;
+    boolean onePath = areBothNamed(true) && pattern.selector().keepsOne();
+    this.usesConstraints = onePath || !plain;
+    boolean bothNamed = areBothNamed(usesConstraints);
     this.fromBothEnds = bothNamed && canGoBack();
-    // A search from one end follows the arrows if it has the choice, as a MATCH does.
-    this.reversed =
-        preference > 0
-            || (preference == 0 && !fromBothEnds && longLinksPoint(PathPattern.Arrow.LEFT));
+    this.reversed = goesFromTheRight(!plain && !onePath);
     givenEnds.add(reversed ? last : 0);
     if (bothNamed) {
       givenEnds.add(reversed ? 0 : last);
@@ -91,8 +87,17 @@ final class PatternSearchPlanner {
     ONE
   }
 
-  private boolean areBothNamed() {
-    return selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
+  private boolean areBothNamed(boolean byConstraints) {
+    return selectivity(0, byConstraints) == Selectivity.ONE
+        && selectivity(last, byConstraints) == Selectivity.ONE;
+  }
+
+  /** A search from one end follows the arrows if it has the choice, as a MATCH does. */
+  private boolean goesFromTheRight(boolean byConstraints) {
+    int preference = selectivity(last, byConstraints).compareTo(selectivity(0, byConstraints));
+    boolean fromOneEnd = !(areBothNamed(byConstraints) && canGoBack());
+    return preference > 0
+        || (preference == 0 && fromOneEnd && longLinksPoint(PathPattern.Arrow.LEFT));
   }
 
   boolean suits() {
@@ -105,7 +110,7 @@ final class PatternSearchPlanner {
         single.addAll(MatchPattern.variablesOf(link));
       }
     }
-    return selectivity(givenEnds.getFirst()) != Selectivity.NONE
+    return selectivity(givenEnds.getFirst(), usesConstraints) != Selectivity.NONE
         && (fromBothEnds || !meetsInTheMiddle())
         && !namesRepeat
         && pattern.nodes().stream()
@@ -287,8 +292,8 @@ final class PatternSearchPlanner {
 
   /** As for a common ancestor. From either end alone, it would read all that lies below those. */
   private boolean meetsInTheMiddle() {
-    return selectivity(0) != Selectivity.NONE
-        && selectivity(last) != Selectivity.NONE
+    return selectivity(0, usesConstraints) != Selectivity.NONE
+        && selectivity(last, usesConstraints) != Selectivity.NONE
         && longLinksPoint(PathPattern.Arrow.LEFT)
         && longLinksPoint(PathPattern.Arrow.RIGHT);
   }
@@ -304,7 +309,7 @@ final class PatternSearchPlanner {
   }
 
   /** How well the node at a position is named. */
-  private Selectivity selectivity(int position) {
+  private Selectivity selectivity(int position, boolean byConstraints) {
     PathPattern.Node node = pattern.nodes().get(position);
     String name = Patterns.nodeName(pattern, position);
     Set<String> equated = new HashSet<>(Patterns.entries(node.properties()).keySet());
@@ -323,7 +328,7 @@ final class PatternSearchPlanner {
             node.labels() == null ? List.of() : List.of(node.labels()));
     if (builder.scope.has(name)
         || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
-        || (!ignoresConstraints
+        || (byConstraints
             && builder.context.catalog.uniques().stream()
                 .anyMatch(unique ->
                     unique.findsVertices()

@@ -1,0 +1,18 @@
+# `SET`, fuzzy scores and APOC gave other results than Neo4j
+
+**Found by** the testers of answers, applications and indexes, all models.
+
+| What | Cause | Fix |
+|---|---|---|
+| `SET n += a, n += b`, with two rows on one element | Only a read began a new stage | So does an item whose properties are not written out, beside any other that sets properties. Neo4j 2026.08's plans for 256 pairs of items gave that rule |
+| Fuzzy scores | All near words had the commonest one's frequency | Each has its own |
+| `addLabels`, and the maps of `apoc.merge.*` | Arguments were worked out after the first write | They are bound first. Null labels are none, and `apoc.merge.node` refuses an empty identity |
+| `map.clean`, `map.fromPairs`, `map.removeKey`, `coll.pairs`, `text.capitalize`, `fromJsonMap` | Corners that nobody had compared | APOC 5.26.0's answers |
+
+**Cost.** None was measured. Stages used to run row by row, which would have cost the Kafka sink a read for each record, so independent
+stages are now prepared for a whole batch.
+
+**Tests.** Cases of `known-answers.txt`. Those of `SET` and APOC failed before the fix, and for fuzzy scores the tester's script did.
+
+**Left as it is.** APOC orders the keys of `toJson` by a hash table. The differences after `DELETE` and in durations that earlier entries
+describe were not looked at again.
