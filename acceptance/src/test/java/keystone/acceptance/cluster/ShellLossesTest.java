@@ -35,6 +35,13 @@ final class ShellLossesTest {
   }
 
   @Test
+  void aValueInAnErrorCannotDriveTheTerminal() {
+    assertThat(CLUSTER.run("query", "RETURN date('\033[2J')").err())
+        .contains("u001b[2J")
+        .doesNotContain("\033");
+  }
+
+  @Test
   void aStatementOnACommandsLineIsNotDropped() {
     Keystone.Outcome outcome =
         CLUSTER.run("query", ":begin CREATE (:Half);\nCREATE (:Half);\n:commit");

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.logging.LogManager;
+import java.util.stream.Stream;
 import keystone.cli.CommandFailure;
 import keystone.cli.local.ProxyTarget;
 import keystone.wire.Address;
@@ -147,7 +148,10 @@ final class Connection implements AutoCloseable {
     }
     String code = failure.code().startsWith("Neo.") ? " (" + failure.code() + ")" : "";
     // The code goes on the first line, since a syntax error goes on to point at the place.
-    String[] lines = String.valueOf(failure.getMessage()).split("\n", 2);
+    String[] lines =
+        Stream.of(String.valueOf(failure.getMessage()).split("\n", -1))
+            .map(ValueText::printable)
+            .toArray(String[]::new);
     lines[0] += code;
     return new CommandFailure(String.join("\n", lines), failure);
   }

@@ -6,18 +6,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import keystone.cli.CommandFailure;
-import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
-import org.jline.reader.LineReader;
-import org.jline.reader.LineReaderBuilder;
-import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
-import org.jline.reader.impl.DefaultParser;
-import org.jline.reader.impl.history.DefaultHistory;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 import picocli.CommandLine.Command;
@@ -55,17 +47,10 @@ public final class ShellCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void converse(Terminal terminal, Interpreter interpreter, PrintWriter out) {
+  private void converse(Terminal terminal, Interpreter interpreter, PrintWriter out)
+      throws IOException {
     createPrivateHistory(out);
-    LineReader reader =
-        LineReaderBuilder.builder()
-            .terminal(terminal)
-            .parser(new UntilSemicolon())
-            .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
-            .variable(LineReader.HISTORY_FILE, history)
-            .history(new WithoutPasswords())
-            .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P ")
-            .build();
+    Prompt reader = new Prompt(terminal, history);
     // While a line is being edited, the reader takes Ctrl-C itself.
     Thread main = Thread.currentThread();
     terminal.handle(Terminal.Signal.INT, _ -> main.interrupt());
@@ -73,7 +58,7 @@ public final class ShellCommand implements Callable<Integer> {
       try {
         Thread.interrupted();
         String prompt = interpreter.connection().inTransaction() ? "keystone# " : "keystone> ";
-        Script.of(reader.readLine(prompt)).entries().forEach(interpreter::run);
+        reader.readScript(prompt).entries().forEach(interpreter::run);
       } catch (CommandFailure e) {
         out.println(e.getMessage());
       } catch (UserInterruptException _) {
@@ -95,26 +80,6 @@ public final class ShellCommand implements Callable<Integer> {
       // Its owner has chosen who may read it.
     } catch (IOException e) {
       out.println("No history is kept: cannot create " + history);
-    }
-  }
-
-  private static final class WithoutPasswords extends DefaultHistory {
-    @Override
-    public void add(Instant time, String line) {
-      if (!line.toLowerCase(Locale.ROOT).contains("password")) {
-        super.add(time, line);
-      }
-    }
-  }
-
-  /** Makes Enter start another line until the statement has its semicolon. */
-  private static final class UntilSemicolon extends DefaultParser {
-    @Override
-    public ParsedLine parse(String line, int cursor, ParseContext context) {
-      if (context == ParseContext.ACCEPT_LINE && !Script.of(line).complete()) {
-        throw new EOFError(-1, -1, "the statement has no semicolon yet");
-      }
-      return super.parse(line, cursor, context);
     }
   }
 }
