@@ -414,8 +414,7 @@ final class ChangeFeedTest {
   @Test
   void aCursorNeitherTellsNorTakesAPlaceAmongHiddenChanges() {
     run("CREATE (:B)");
-    String[] event =
-        events("[]", "id, txId / 1000000").replaceAll("[\\[\\]]", "").split(", ", 2);
+    String[] event = events("[]", "id, txId / 1000000").replaceAll("[\\[\\]]", "").split(", ", 2);
     ByteReader known = payloadOf(from);
     ByteWriter forged = new ByteWriter();
     forged.writeByte(known.readByte());
