@@ -9,4 +9,7 @@ JSON's escapes can spell any half.
 **Fix.** `JsonValues` refuses such a string or key. A token whose user's name has one is refused too. It costs a pass over each string.
 Values that were stored cannot be told from those with a real `?`.
 
-**Tests.** `QueryApiTest.jsonGivesOnlyWholeCharacters` and `badInputGetsAClearError`.
+Trying other functions on real processes showed that `apoc.text.split` and `replace` also made halves, with a pattern that matches the empty
+string. They now skip a match that starts inside a character, as `split` and `replace` do.
+
+**Tests.** A line of `KnownAnswersTest`, `QueryApiTest.jsonGivesOnlyWholeCharacters` and `badInputGetsAClearError`.

@@ -16,8 +16,11 @@ A refusal is logged without its quoted names.
 The two differ in one place, on purpose. A hop to any label counts for rights as a read of every label at once, since an open read keeps
 its old filter. The audit waits for its rows, or every hop would meet every rule on a label.
 
-**Cost.** More lines: a count of edges to any label meets every rule on a whole label, a staged delete every rule on writing a type, and a
-write of a unique value also reads it. Each read of entries now looks up its constraint's labels. Not measured.
+The first version logged a read for `CREATE (c) DELETE c`, which `SharedGraphTest` caught. My guess was the upkeep of a constraint's entries,
+which now counts only if the write is refused. The cause was the delete's count of edges to any label, which now counts only if it finds one.
+
+**Cost.** More lines: a count of edges to any label meets every rule on a whole label, and a staged delete every rule on writing a type.
+Each read of entries now looks up its constraint's labels. Not measured.
 
 **Test.** `AuditedAccessTest`. All three tests fail on 0.3.0, the first in 11 of its rows. With 50,000 real loops the staged delete took
 nearly three minutes in the simulator, so the test forces the stages.

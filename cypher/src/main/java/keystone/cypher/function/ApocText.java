@@ -8,6 +8,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
+import keystone.model.Strings;
 import keystone.model.value.ValueLimits;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.lang3.StringUtils;
@@ -99,7 +100,7 @@ final class ApocText {
     long references = StringUtils.countMatches(replacement, '$');
     StringBuilder all = new StringBuilder(copied(call).length());
     try {
-      while (matcher.find()) {
+      while (findWhole(call, matcher)) {
         grow(
             call,
             all.length(),
@@ -110,6 +111,16 @@ final class ApocText {
       throw call.failure(e.getMessage());
     }
     return matcher.appendTail(all).toString();
+  }
+
+  /** After an empty match, Java tries again one unit on, which may be inside a character. */
+  private static boolean findWhole(Apoc call, Matcher matcher) {
+    while (matcher.find()) {
+      if (Strings.boundaryAt(call.text(0), matcher.start()) == matcher.start()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int longestGroup(Matcher matcher) {
@@ -125,7 +136,7 @@ final class ApocText {
     long limit = call.optional(2, Long.class, 0L);
     List<String> parts = new ArrayList<>();
     int from = 0;
-    while ((limit <= 0 || parts.size() < limit - 1) && matcher.find()) {
+    while ((limit <= 0 || parts.size() < limit - 1) && findWhole(call, matcher)) {
       if (matcher.end() > 0) {
         call.growth.add(Growth.ENTRY_BYTES);
         ValueLimits.listSize(parts.size() + 2L);
@@ -142,7 +153,7 @@ final class ApocText {
 
   private static List<List<String>> groups(Apoc call, Matcher matcher) {
     List<List<String>> all = new ArrayList<>();
-    while (matcher.find()) {
+    while (findWhole(call, matcher)) {
       List<String> groups = new ArrayList<>();
       for (int group = 0; group <= matcher.groupCount(); group++) {
         call.growth.add(Growth.ENTRY_BYTES + 2L * (matcher.end(group) - matcher.start(group)));

@@ -15,6 +15,8 @@ import keystone.model.PropertyMap;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.access.Reliance.Need;
@@ -194,12 +196,29 @@ public final class Clearance {
         principal().readsAll
             ? graph.storage().open(spec, input, guess)
             : new ReadFilter(principal().graph(graph.catalog()), graph).open(spec, input, guess);
-    return audited == null ? visible : scope.withEnds(spec, visible);
+    return audited == null ? visible : scope.withEnds(spec, input, visible);
   }
 
-  /** Comes before a read that goes round {@link #open}, or that an earlier transaction made. */
-  public void reads(ReadSpec spec, ReadInput input, Catalog catalog) {
-    new ReadScope(this, catalog).of(spec, input);
+  /**
+   * Starts a read for a check that keeps the graph sound. One of a constraint's entries tells the
+   * user nothing unless it {@link #isRefusedBy} that constraint.
+   */
+  public Read openUnfiltered(RawGraph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    ReadScope scope = new ReadScope(this, graph.catalog());
+    if (!(spec instanceof ReadSpec.Fetch && UniqueEntries.isEntry(input.vertices().label(0)))) {
+      scope.of(spec, input);
+    }
+    Read all = graph.storage().open(spec, input, guess);
+    return audited == null ? all : scope.withEnds(spec, input, all);
+  }
+
+  public void isRefusedBy(Unique constraint, Catalog catalog) {
+    new ReadScope(this, catalog).entries(constraint);
+  }
+
+  /** Comes before the answer to a scan that goes round {@link #open}. */
+  public void scans(ReadSpec scan, Catalog catalog) {
+    new ReadScope(this, catalog).of(scan, ReadInput.NONE);
   }
 
   /** The same for one that may give anything that is visible. */

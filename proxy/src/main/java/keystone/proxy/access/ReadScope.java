@@ -3,6 +3,7 @@ package keystone.proxy.access;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
@@ -33,28 +34,36 @@ record ReadScope(Clearance clearance, Catalog catalog) {
       case ReadSpec.Scan scan -> label(scan.label(), used);
       case ReadSpec.EdgeScan scan -> {
         types(scan.types(), used);
-        ends(scan.halves().label(), scan.starts());
-        ends(ReadSpec.ANY_LABEL, spec.projection().vertices());
+        ends(scan.halves().label());
+        ends(ReadSpec.ANY_LABEL);
       }
       case ReadSpec.Expand expand -> {
         vertices(input.vertices(), IDS);
         types(expand.types(), used);
-        VertexColumn given =
-            expand.farEnds() != null ? expand.farEnds().vertices() : input.partners();
+        VertexColumn given = givenEnds(expand, input);
         if (given != null) {
           vertices(given, IDS);
         } else {
-          ends(expand.farLabel(), spec.projection().vertices());
+          ends(expand.farLabel());
         }
       }
     }
   }
 
   /** The same read, which also notes the labels of its edges' ends as its rows tell them. */
-  Read withEnds(ReadSpec spec, Read read) {
-    return spec instanceof ReadSpec.Expand || spec instanceof ReadSpec.EdgeScan
-        ? new Ends(this, read)
-        : read;
+  Read withEnds(ReadSpec spec, ReadInput input, Read read) {
+    boolean returnsEnds = spec.projection().vertices();
+    return switch (spec) {
+      case ReadSpec.Fetch _, ReadSpec.Scan _ -> read;
+      case ReadSpec.EdgeScan scan -> new Ends(this, read, !returnsEnds || !scan.starts());
+      case ReadSpec.Expand expand ->
+          new Ends(
+              this,
+              read,
+              !returnsEnds
+                  && expand.farLabel() == ReadSpec.ANY_LABEL
+                  && givenEnds(expand, input) == null);
+    };
   }
 
   void everything() {
@@ -68,13 +77,15 @@ record ReadScope(Clearance clearance, Catalog catalog) {
     unknown.forEach(clearance::noteRead);
   }
 
-  private void ends(int label, boolean areReturned) {
+  private static @Nullable VertexColumn givenEnds(ReadSpec.Expand expand, ReadInput input) {
+    return expand.farEnds() != null ? expand.farEnds().vertices() : input.partners();
+  }
+
+  private void ends(int label) {
     if (label != ReadSpec.ANY_LABEL) {
       label(label, IDS);
-    } else if (areReturned) {
-      clearance.expectAnyLabel();
     } else {
-      label(label, _ -> false);
+      clearance.expectAnyLabel();
     }
   }
 
@@ -99,19 +110,27 @@ record ReadScope(Clearance clearance, Catalog catalog) {
   }
 
   /** An entry, and so the lack of one, tells of its constraint's properties. */
-  private void entries(Unique unique) {
+  void entries(Unique unique) {
     Target target = unique.type().onEdges() ? Target.RELATIONSHIP : Target.NODE;
     for (UniqueCover cover : UniqueCover.ofConstraint(unique, catalog)) {
       clearance.noteRead(target, cover.carrier(), IDS.or(unique.properties()::contains), catalog);
     }
   }
 
-  /** A read of edges, whose ends' labels only its rows tell. */
-  private record Ends(ReadScope scope, Read edges) implements Read {
+  /**
+   * A read of edges, whose ends' labels only its rows tell. An end that they leave untold may have
+   * any.
+   */
+  private record Ends(ReadScope scope, Read edges, boolean leavesUntold) implements Read {
     @Override
     public @Nullable Rows next() {
       Rows rows = edges.next();
       if (rows != null) {
+        if (leavesUntold
+            && IntStream.range(0, rows.groupCount())
+                .anyMatch(at -> rows.end(at) > rows.start(at))) {
+          scope.label(ReadSpec.ANY_LABEL, _ -> false);
+        }
         scope.vertices(rows.vertices(), IDS);
         if (rows.hasStarts()) {
           scope.vertices(rows.starts(), IDS);

@@ -273,22 +273,22 @@ public final class Attempt implements Graph {
   @Override
   public Read open(ReadSpec spec, ReadInput input, Guess guess) {
     caller.reviewRights();
-    return rights.open(
-        new RawGraph(judgedCatalog(), this::openStored, present, this::checkpoint),
-        spec,
-        input,
-        guess);
+    return rights.open(raw(), spec, input, guess);
   }
 
   @Override
   public Read openUnfiltered(ReadSpec spec, ReadInput input, Guess guess) {
-    rights.reads(spec, input, judgedCatalog());
-    return openStored(spec, input, guess);
+    caller.reviewRights();
+    return rights.openUnfiltered(raw(), spec, input, guess);
+  }
+
+  private RawGraph raw() {
+    return new RawGraph(judgedCatalog(), this::openStored, present, this::checkpoint);
   }
 
   @Override
-  public void noteRecalled(ReadSpec scan) {
-    rights.reads(scan, ReadInput.NONE, judgedCatalog());
+  public void noteScan(ReadSpec scan) {
+    rights.scans(scan, judgedCatalog());
   }
 
   @Override
@@ -364,6 +364,7 @@ public final class Attempt implements Graph {
 
   @Override
   public KeystoneException refusalBy(Unique constraint, KeystoneException violation) {
+    rights.isRefusedBy(constraint, catalog);
     return constraint.isReady()
         ? violation
         : new StaleSnapshot(

@@ -62,6 +62,7 @@ public final class EdgesByEntry implements Read {
       VertexColumn starts = entries == null ? null : startsOf(entries, execution);
       // An expand keeps no order among its vertices.
       if (starts != null && (starts.size() <= 1 || !scan.limit().stable())) {
+        execution.graph().noteScan(scan);
         ReadSpec expand =
             new ReadSpec.Expand(
                 true,

@@ -18,6 +18,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.value.ElementIds;
 import keystone.model.value.Values;
 import keystone.query.graph.Batches;
+import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -82,14 +83,18 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** As {@link #open(ReadSpec, ReadInput)}, with another guess than that vertices are found. */
   public Read open(ReadSpec spec, ReadInput input, Guess likely) {
+    return open(graph::open, spec, input, likely);
+  }
+
+  private Read open(EntryTable.Reader reader, ReadSpec spec, ReadInput input, Guess likely) {
     if (entities != null) {
       entities.checkKeysCanBeTested(spec);
     }
     graph.writes().noteRead(spec, input.vertices());
     Read read =
         ProxyFilteredRead.isNeededFor(spec)
-            ? new ProxyFilteredRead(this, spec, input, sent -> graph.open(sent, input, likely))
-            : graph.open(spec, input, likely);
+            ? new ProxyFilteredRead(this, spec, input, sent -> reader.open(sent, input, likely))
+            : reader.open(spec, input, likely);
     if (passTurn != null) {
       return new TurnTakingRead(read, passTurn);
     }
@@ -102,7 +107,7 @@ public final class Execution implements Environment, AutoCloseable {
   /** As {@link Graph#openUnfiltered}. */
   public Read openUnfiltered(ReadSpec spec, ReadInput input, Guess likely) {
     if (!graph.visibility().hidesAnything()) {
-      return open(spec, input, likely);
+      return open(graph::openUnfiltered, spec, input, likely);
     }
     graph.writes().noteRead(spec, input.vertices());
     return graph.openUnfiltered(spec, input, likely);

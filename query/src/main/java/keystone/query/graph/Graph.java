@@ -61,10 +61,8 @@ public interface Graph {
     return open(spec, input, guess);
   }
 
-  /**
-   * Comes before the use of what an earlier scan gave, which rights and the audit count as a read.
-   */
-  default void noteRecalled(ReadSpec scan) {}
+  /** Tells rights and the audit of a scan that is answered without being opened. */
+  default void noteScan(ReadSpec scan) {}
 
   /** The same for the labels that a statement matches, and the names in it that nothing has. */
   default void noteNamed(BitSet labels, List<UnknownName> unknown) {}

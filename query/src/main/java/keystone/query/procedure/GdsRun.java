@@ -38,7 +38,7 @@ final class GdsRun {
     start = execution.realTime();
     settings = new Settings(call.map(1));
     ProjectedGraph projected = call.management().projectedGraphs().get(call.name(0));
-    projected.scans().forEach(execution.graph()::noteRecalled);
+    projected.scans().forEach(execution.graph()::noteScan);
     graph = new Subgraph(execution, projected, settings);
     execution.takeIdsFrom(graph::isSuccessor);
   }

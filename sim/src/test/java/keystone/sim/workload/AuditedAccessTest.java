@@ -40,6 +40,8 @@ final class AuditedAccessTest {
         label: 'Patient', property: 'mail' | read | MATCH (p:Patient {mail: 9}) RETURN 1
         type: 'TREATS', property: 'code' | read | MATCH ()-[t:TREATS {code: 9}]->() RETURN 1
         label: 'Patient', property: 'ssn', writes: false | read | CREATE (:Patient {ssn: 1})
+        label: 'Patient', property: 'mail', writes: false | read | CREATE (:Patient {ssn: 7, mail: 1})
+        label: 'Patient', property: 'mail', writes: false | | CREATE (:Patient {ssn: 8, mail: 8})
         label: 'Nobody' | read | MATCH (n:Nobody) RETURN n
         label: 'Patient', property: 'unused' | read | MATCH (p:Patient) RETURN p.unused
         label: 'Patient', property: 'age' | read | CREATE CONSTRAINT FOR (p:Patient) REQUIRE p.age IS UNIQUE
