@@ -7,6 +7,7 @@ ran is treated as damaged.
 |---|---|---|
 | An index's value, or an outlier | Only in the memory of locators and proxies. Index files are made from segments, and were right | A restart would do, but proxies copy filters from each other, so a wrong one can outlive a rolling upgrade. A proxy that starts at level 1 has all of them made again |
 | A unique constraint's entry | In the graph | The check of rule U11 adds the missing entries and deletes the stray ones |
+| The drop of a constraint | An entry under a label that the next constraint reuses | That constraint is checked after its build. So in an upgraded cluster most new constraints cost one more scan |
 | Uniqueness, existence or type | In users' data | Only users know which value is right. `status` names the constraint until they have corrected it |
 | An import's closed label | In users' data | None: the overwritten row is gone, but for backups and history |
 

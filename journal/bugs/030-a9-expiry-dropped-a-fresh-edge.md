@@ -16,10 +16,15 @@ and the command is lost all the same. The old code judged a retention again in t
 **A wrong turn.** A commit that was declined behind its own fence replayed at once, met that fence still standing, and failed. A draft that meets a
 closed type now waits, as a write does.
 
+**A second tester**, a model, found that the commit judged only the units again. A retention that was called on an empty type still expired every
+edge written before its commit, and passed a rival's cutoff in a finer unit. Both guards now run at the commit too.
+
 **Cost.** Writes to a type wait while its first retention, or a leaping cutoff, is judged at the commit. That is a sample of 10,000 times and a search by
 segments' bounds, but all of the edges if their times are floats. It was not measured. Ordinary moves of a cutoff close nothing.
 
 **What is left.** A number below a billion is no time from 2001 to 2096 in any unit, so nothing tells seconds of 1999 from milliseconds of 1970.
-If none of 10,000 sampled times is a number, numbers beyond them are still not sought.
+If none of 10,000 sampled times is a number, the call now reads the whole type for one, which `RetentionFitTest` showed it did not. The commit does
+not, since that would close every large type of datetimes for a whole scan. So such a type's only number in a wrong unit is still lost if it is written
+between the call and its commit. That is a known issue.
 
 **Tests.** Ten cases of `JudgedAtCommitTest` failed on the old code. `RetainedImportTest.soDoesAFirstCutoff` has the importer's side.

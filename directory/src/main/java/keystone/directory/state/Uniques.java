@@ -167,10 +167,13 @@ final class Uniques {
     }
   }
 
-  /** Those with a higher id have never had a writer of an earlier release (U11). */
+  /**
+   * Spares those whose entries' label no earlier release can have written (U11). Each constraint
+   * took the first free label, so no more were used than ids.
+   */
   void spareCheckAfter(int lastInheritedId) {
     all.replaceAll(unique ->
-        unique.id() > lastInheritedId && unique.needsCheck()
+        unique.entryLabel() - Unique.FIRST_ENTRY_LABEL >= lastInheritedId && unique.needsCheck()
             ? unique.withSlices(Slices.ALL_DONE)
             : unique);
   }

@@ -162,7 +162,7 @@ public record ExpiryChanges(
     Expiry atMost =
         retention.movedAt(now.membersSeconds()).expiry(stored.type(), stored.property());
     ExpiryFit fit = new ExpiryFit(stored, retain, time);
-    fit.requireFit(retention, atMost);
+    boolean hadTimes = fit.requireFit(retention, atMost);
     requireNoSlowClocks(now, retention, stored);
     int type = stored.type();
     SessionCommand set = new SessionCommand.SetRetention(type, stored.property(), retention);
@@ -175,8 +175,14 @@ public record ExpiryChanges(
         .judgedAgain(
             type,
             latest -> {
+              ExpiryFit again = fit.readBy(latest::apply);
               if (mayMeetMisfits) {
-                fit.readBy(latest::apply).requireStillFit(retention);
+                again.requirePastCutoff(
+                    retention.unit(), administration.latestCatalog().time(type));
+                again.requireStillFit(retention);
+              }
+              if (!hadTimes) {
+                again.requireSurvivor(atMost);
               }
               // The directory would take the time that has passed for a leap of the clocks.
               long passedSeconds = NANOSECONDS.toSeconds(loop.nowNanos() - startNanos);

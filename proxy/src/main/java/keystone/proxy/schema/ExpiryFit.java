@@ -3,6 +3,7 @@ package keystone.proxy.schema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -14,6 +15,7 @@ import keystone.model.catalog.TimePoint;
 import keystone.model.catalog.TimeProperty;
 import keystone.proxy.system.Administration;
 import keystone.query.graph.ExpiryChange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a retention or a cutoff that does not fit a type's stored times, and so would expire
@@ -21,13 +23,26 @@ import keystone.query.graph.ExpiryChange;
  */
 record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared) {
 
-  /** Takes the retention, and the most that its first move may expire. */
-  void requireFit(Retention retention, Expiry atMost) {
+  /**
+   * Takes the retention, and the most that its first move may expire. Returns whether any edge has
+   * a time.
+   */
+  boolean requireFit(Retention retention, Expiry atMost) {
     List<Object> sample = stored.sample();
     if (!retention.rules().allowsOtherTimes()) {
-      requirePastCutoff(retention.unit());
+      requirePastCutoff(retention.unit(), declared);
       refuse(misfit(retention, sample));
     }
+    requireSurvivor(sample, atMost);
+    return !sample.isEmpty();
+  }
+
+  /** For a type that had no times when its retention was called for. */
+  void requireSurvivor(Expiry atMost) {
+    requireSurvivor(stored.sample(), atMost);
+  }
+
+  private void requireSurvivor(List<Object> sample, Expiry atMost) {
     if (!sample.isEmpty() && !stored.hasTimeThatOutlasts(atMost)) {
       throw refusal(
           "That would expire every edge of '%s' at once. Check the unit, or call keystone.expireBefore first if that is meant"
@@ -43,7 +58,8 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
 
   /** Nothing refuses other transactions' times until a retention has been committed. */
   void requireStillFit(Retention retention) {
-    refuse(misfitAmong(stored.sample(), retention));
+    // Writers wait meanwhile, so it does not read all of a type whose times are no numbers.
+    refuse(misfitAmong(stored.sample(), retention, () -> false));
   }
 
   /** For a cutoff that leaps. Others are raised every few seconds, and read no edges. */
@@ -64,8 +80,8 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
-  private void requirePastCutoff(Unit unit) {
-    long cutoff = declared.cutoff(TimeKind.INTEGER).whole();
+  void requirePastCutoff(Unit unit, @Nullable TimeProperty time) {
+    long cutoff = time == null ? 0 : time.cutoff(TimeKind.INTEGER).whole();
     if (cutoff > unit.lastApparent()) {
       throw refusal(
           "The cutoff of '%s' for numbers is %d and cannot fall, so every new time in %s would expire at once. Keep the finer unit, or use another type"
@@ -82,12 +98,14 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   private Optional<String> misfit(Retention retention, List<Object> sample) {
     return sample.isEmpty() && seemsMisspelt()
         ? Optional.of(noEdgeHas("the property"))
-        : misfitAmong(sample, retention);
+        : misfitAmong(sample, retention, () -> stored.hasTimeLike(TimeKind.INTEGER));
   }
 
-  private Optional<String> misfitAmong(List<Object> sample, Retention retention) {
+  private Optional<String> misfitAmong(
+      List<Object> sample, Retention retention, BooleanSupplier hasNumberBeyond) {
     Stream<Object> times = sample.stream();
-    if (sample.size() >= StoredTimes.SAMPLE_SIZE && !numbersIn(sample).isEmpty()) {
+    if (sample.size() >= StoredTimes.SAMPLE_SIZE
+        && (!numbersIn(sample).isEmpty() || hasNumberBeyond.getAsBoolean())) {
       times = Stream.concat(times, numbersInOtherUnits(retention.unit()));
     }
     return times

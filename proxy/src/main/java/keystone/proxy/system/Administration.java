@@ -93,7 +93,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
     /** For scans of a range of the partitions. */
     public Reader ofPartitions(int from, int to) {
-      return (scan, _) -> graph.reads().scan(view, scan, from, to);
+      return (scan, _) -> graph.reads().scan(view, scan.withoutExpired(catalog()), from, to);
     }
   }
 

@@ -11,7 +11,14 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.model.value.EdgeValue;
+import keystone.query.graph.Guess;
+import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +48,9 @@ final class ExpiredWrites {
     TimeProperty time = execution.graph().draftCatalog().time(edge.type());
     if (time != null
         && time.expires()
+        && !execution.graph().writes().hasAdded(edge.start(), edge.id())
         && !Objects.equals(after.get(time.property()), before.get(time.property()))) {
-      execution.graph().writes().holdPair(edge.start(), edge.type(), edge.end());
+      execution.graph().writes().holdForRenewal(edge.start(), edge.type(), edge.end());
     }
     noteTime(edge, before, after);
   }
@@ -54,6 +62,29 @@ final class ExpiredWrites {
     Entities entities = execution.entities();
     return (entities.isDeleted(edge.start()) || entities.isDeleted(edge.end()))
         && hasExpired(edge, entities.row(edge));
+  }
+
+  /**
+   * How many halves a deleted vertex still has once as many have been deleted as it had. Some of
+   * those were never counted, if the transaction's own cutoff had hidden them.
+   */
+  long miscountedHalves(VertexId vertex) {
+    if (execution.graph().draftCatalog().expiries().equals(execution.catalog().expiries())) {
+      return 0;
+    }
+    ReadSpec all =
+        new ReadSpec.Expand(
+            true,
+            true,
+            new int[0],
+            ReadSpec.ANY_LABEL,
+            List.of(),
+            null,
+            null,
+            Limit.NONE,
+            Projection.COUNT);
+    return Read.count(
+        execution.openUnfiltered(all, ReadInput.of(VertexColumn.of(vertex)), Guess.NONE));
   }
 
   /** A time that it had before is not held against it. */

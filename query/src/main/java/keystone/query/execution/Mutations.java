@@ -251,8 +251,8 @@ public final class Mutations {
     if (entities.markDeleted(edge)) {
       guard.deleting(edge);
       writes.deleteEdge(edge.start(), edge.type(), edge.end(), edge.id());
-      halvesLeft.computeIfPresent(edge.start(), (_, left) -> left == 1 ? null : left - 1);
-      halvesLeft.computeIfPresent(edge.end(), (_, left) -> left == 1 ? null : left - 1);
+      halvesLeft.computeIfPresent(edge.start(), this::oneHalfLess);
+      halvesLeft.computeIfPresent(edge.end(), this::oneHalfLess);
       count(Counter.RELATIONSHIPS_DELETED, 1);
     }
   }
@@ -308,6 +308,11 @@ public final class Mutations {
       }
     }
     return counters;
+  }
+
+  private @Nullable Long oneHalfLess(VertexId vertex, long halves) {
+    long left = halves > 1 ? halves - 1 : expired.miscountedHalves(vertex);
+    return left == 0 ? null : left;
   }
 
   private boolean markDeleted(VertexId vertex) {

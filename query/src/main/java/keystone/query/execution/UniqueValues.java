@@ -18,6 +18,7 @@ import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.Column;
 import keystone.model.value.EdgeValue;
@@ -175,7 +176,13 @@ public final class UniqueValues {
                 .toList());
   }
 
+  /** A new time may bring back an edge that had expired when a constraint's build scanned. */
   private boolean affects(Object element, PropertyMap patch) {
+    TimeProperty time =
+        element instanceof EdgeValue edge ? execution.catalog().time(edge.type()) : null;
+    if (time != null && time.expires() && patch.indexOf(time.property()) >= 0) {
+      return true;
+    }
     for (UniqueCover cover : coversOf(element)) {
       for (int i = 0; i < patch.size(); i++) {
         if (cover.dependsOn(patch.keyAt(i))) {

@@ -118,6 +118,11 @@ final class VertexChanges {
     return change instanceof Change.HoldPair || change instanceof Change.HoldName;
   }
 
+  boolean haveAdded(long outgoingEdge) {
+    Integer at = halves().get(new Half(outgoingEdge, Direction.OUT));
+    return at != null && changes.get(at) instanceof Change.AddEdge;
+  }
+
   boolean onlyCreate() {
     return changes.size() == 1 && changes.getFirst() instanceof Change.PutVertex;
   }

@@ -3,8 +3,10 @@ package keystone.query.graph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +32,8 @@ public final class WriteSet {
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();
+  // By edge type. Only a MERGE that has matched an expiring edge adds any.
+  private final Map<Integer, Set<VertexId>> namesForRenewals = new HashMap<>(0);
   private long sizeBytes;
   private long lockCount;
   private Map<Object, KeystoneException> breaches = Collections.emptyMap();
@@ -176,6 +180,12 @@ public final class WriteSet {
     return changes != null && changes.onlyCreate();
   }
 
+  /** Whether the transaction has created the edge with this start and id. */
+  public boolean hasAdded(VertexId start, long edgeId) {
+    VertexChanges changes = byVertex.get(start);
+    return changes != null && changes.haveAdded(edgeId);
+  }
+
   /** Whether the transaction has deleted a vertex. */
   public boolean hasDeleted(VertexId vertex) {
     VertexChanges changes = byVertex.get(vertex);
@@ -235,6 +245,25 @@ public final class WriteSet {
   /** Makes a MERGE that has no key to hold conflict with any other that holds the same name. */
   public void holdName(VertexId name) {
     of(name, PropertyMap.EMPTY).hold(new Change.HoldName(name));
+  }
+
+  /**
+   * Notes a name that a MERGE would have held, had an edge of this type that it matched expired.
+   */
+  public void holdNameIfRenewed(int type, VertexId name) {
+    sizeBytes +=
+        namesForRenewals.computeIfAbsent(type, _ -> new LinkedHashSet<>()).add(name)
+            ? VERTEX_BYTES
+            : 0;
+  }
+
+  /** Makes an edge's new time conflict with a MERGE for which that edge has expired (E6). */
+  public void holdForRenewal(VertexId start, int type, VertexId end) {
+    holdPair(start, type, end);
+    Set<VertexId> names = namesForRenewals.remove(type);
+    if (names != null) {
+      names.forEach(this::holdName);
+    }
   }
 
   private VertexChanges of(VertexId vertex, PropertyMap written) {

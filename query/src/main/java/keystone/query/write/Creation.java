@@ -12,6 +12,7 @@ import keystone.model.PropertyMap;
 import keystone.model.Strings;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
@@ -83,6 +84,33 @@ public final class Creation {
       }
     }
     creation.apply();
+  }
+
+  /** Notes the names that a MERGE would hold for these rows if its pattern's edges had expired. */
+  static void noteNames(Execution execution, List<NewElement> elements, Batch batch) {
+    for (NewElement element : elements) {
+      TimeProperty time =
+          element instanceof NewElement.NewEdge edge ? execution.catalog().time(edge.type()) : null;
+      if (time != null && time.expires()) {
+        elements.forEach(other -> noteNames(execution, time.type(), other, batch));
+      }
+    }
+  }
+
+  private static void noteNames(Execution execution, int type, NewElement element, Batch batch) {
+    if (element instanceof NewElement.NewVertex vertex
+        && execution.catalog().key(vertex.label()) == null) {
+      Column[] values = Evaluator.evaluateAll(vertex.properties().evaluators(), batch, execution);
+      for (int row = 0; row < batch.size(); row++) {
+        execution.checkpointAt(row);
+        PropertyMap properties =
+            vertex.marks().patched(vertex.properties().patch(execution, values, row));
+        execution
+            .graph()
+            .writes()
+            .holdNameIfRenewed(type, HeldNames.of(vertex.label(), properties, execution.catalog()));
+      }
+    }
   }
 
   /** Gives their keys to the vertices that were created without, and have since had them set. */

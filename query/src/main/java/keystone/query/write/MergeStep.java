@@ -60,6 +60,7 @@ public final class MergeStep extends WritingStep {
 
   private Batch merge(Execution execution, Batch batch) {
     Column[] signature = signature(execution, batch);
+    Creation.noteNames(execution, plan.create(), batch);
     RowBuffer patterns = new RowBuffer(exported);
     Memory.Reservation memory = execution.reserve();
     // For each row, the rows of patterns that it matches.

@@ -3,6 +3,12 @@ package keystone.sim.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Slices;
+import keystone.model.catalog.Unique;
+import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +74,52 @@ final class ExpiredWriteTest {
     cluster.run(0, merge);
     assertThat(first.commit()).isEqualTo("ok");
     assertThat(cluster.run(1, STATE)).isEqualTo("[1, 2]");
+  }
+
+  @Test
+  void norDoesDeletingOneThatTheStatementsOwnCutoffHasExpired() {
+    cluster.run(0, "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[:T {ts: 200}]->(b)");
+    String statement =
+        "MATCH (a:A {id: 1})-[e {n: 1}]->() CALL keystone.expireBefore('T', 'ts', 150) DELETE a WITH e DELETE e";
+    assertThatThrownBy(() -> cluster.run(0, statement))
+        .hasMessageContaining("still has relationships");
+    assertThat(cluster.run(1, STATE)).isEqualTo("[2, 2]");
+  }
+
+  @Test
+  void anEdgeThatExpiredBeforeAConstraintsScanIsCheckedWhenItComesBack() {
+    Catalog catalog =
+        cluster.administer(all -> all.createTokens(List.of(), List.of(), List.of("ref")));
+    cluster.run(0, "CREATE CONSTRAINT other FOR ()-[e:U]-() REQUIRE e.ref IS NOT NULL");
+    Unique model = cluster.catalog().uniques().getFirst();
+    cluster.administer(all ->
+        all.change(
+            new SessionCommand.DeclareUnique(
+                "refs", model.type(), catalog.types().token("T"), model.properties(), true)));
+    OpenTransaction renewal = OpenTransaction.after(cluster, "MATCH ()-[e:T]->() SET e.ts = 200");
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 150)");
+    cluster.simulation.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.catalog().uniques().getLast().slices()).isEqualTo(Slices.ALL_DONE);
+    assertThat(renewal.commit()).startsWith("CONFLICT");
+  }
+
+  @Test
+  void newEdgesThatAreGivenATimeDoNotConflict() {
+    String add = "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[e:T]->(b) SET e.ts = 200";
+    OpenTransaction first = OpenTransaction.after(cluster, STATE, add);
+    cluster.run(0, add);
+    assertThat(first.commit()).isEqualTo("ok");
+  }
+
+  @Test
+  void twoMergesLeaveOnePathThoughItsEdgeExpiresBetweenThem() {
+    String merge = "MATCH (a:A {id: 1}) MERGE (a)-[e:T]->(:Device {name: 'x'}) SET e.ts = ";
+    cluster.run(0, merge + 100);
+    OpenTransaction first = OpenTransaction.after(cluster, merge + 200);
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 150)");
+    cluster.run(0, merge + 200);
+    assertThat(first.commit()).isEqualTo("ok");
+    assertThat(cluster.run(1, "RETURN COUNT { ()-->(:Device) }")).isEqualTo("[1]");
   }
 
   @Test

@@ -10,6 +10,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.sim.cluster.SimCluster;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
@@ -45,9 +46,27 @@ final class InheritedSchemaTest {
                 0,
                 "UNWIND [1, 2, 10, 30] AS mail MATCH (p:Person {mail: mail}) RETURN p.id ORDER BY mail"))
         .isEqualTo("[2][1][3]");
+  }
 
-    cluster.run(0, "CREATE CONSTRAINT fresh FOR (p:Person) REQUIRE p.phone IS UNIQUE");
-    assertThat(cluster.catalog().uniques()).hasSize(2).noneMatch(Unique::needsCheck);
+  @Test
+  void anEntryThatOutlivedItsConstraintDoesNotBindTheNext() {
+    VertexId entry = requireNonNull(UniqueEntries.of(mail(), List.of(77L)));
+    PropertyMap owner = UniqueEntries.rowFor(VertexId.of(mail().label(), 1));
+    cluster.run(0, "DROP CONSTRAINT mail");
+    cluster.runUntil(() -> cluster.catalog().uniques().isEmpty());
+    put(entry, owner);
+    cluster.finalizeUpgrade();
+    cluster.run(0, "CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.phone IS UNIQUE");
+    cluster.runUntil(() -> !mail().needsCheck());
+    assertThat(cluster.run(0, "CREATE (p:Person {id: 10, phone: 77}) RETURN p.id"))
+        .isEqualTo("[10]");
+  }
+
+  @Test
+  void aClusterThatNoEarlierReleaseHasRunChecksNothing() {
+    CalmCluster fresh = new CalmCluster(1);
+    fresh.run(0, "CREATE CONSTRAINT FOR (p:Person) REQUIRE p.mail IS NOT NULL");
+    assertThat(fresh.catalog().uniques()).singleElement().matches(unique -> !unique.needsCheck());
   }
 
   @Test
@@ -81,13 +100,17 @@ final class InheritedSchemaTest {
   }
 
   private void setMailWithoutEntry(long id, long mail) {
-    VertexId person = VertexId.of(mail().label(), id);
-    PropertyMap row = PropertyMap.EMPTY.with(mail().properties().getFirst(), mail);
+    put(
+        VertexId.of(mail().label(), id),
+        PropertyMap.EMPTY.with(mail().properties().getFirst(), mail));
+  }
+
+  private void put(VertexId vertex, PropertyMap row) {
     cluster.administer(administration ->
         administration.transact(
             CatalogLock.NO_TICKET,
             graph -> {
-              graph.writes().putVertex(person, row);
+              graph.writes().putVertex(vertex, row);
               return true;
             },
             _ -> {}));

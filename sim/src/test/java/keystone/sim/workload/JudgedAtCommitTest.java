@@ -67,6 +67,20 @@ final class JudgedAtCommitTest {
     cluster.runUntil(() -> cluster.catalog().fences().isEmpty());
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CREATE ()-[:T {ts: 20270109}]->() | every edge",
+        "CALL keystone.expireBefore('T', 'ts', timestamp() * 1000) | cannot fall"
+      })
+  void soAreARetentionsOtherGuards(String rival, String refusal) {
+    OpenTransaction open = OpenTransaction.after(cluster, RETAIN);
+    cluster.run(0, rival);
+    assertThat(open.commit()).contains(refusal);
+  }
+
   @Test
   void aFirstCutoffWaitsForAnImport() {
     int[] type = {cluster.catalog().types().token("T")};

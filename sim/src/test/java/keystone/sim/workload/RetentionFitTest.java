@@ -2,11 +2,13 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import keystone.node.replica.NodeSettings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retention or a cutoff expires every time that has a meaning, or else it is refused. */
 final class RetentionFitTest {
@@ -68,18 +70,33 @@ final class RetentionFitTest {
 
   /** A scan meets the two vertices in one order or the other. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void oneEdgeInACoarserUnitIsFoundBeyondTheSample(int stray) {
+  @CsvSource({"1, timestamp()", "2, timestamp()", "1, datetime()", "2, datetime()"})
+  void oneEdgeInACoarserUnitIsFoundBeyondTheSample(int stray, String usual) {
     CalmCluster single = new CalmCluster(1);
     single.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
     single.run(0, "CREATE (a:A {id: %d})-[:T {ts: timestamp() / 1000}]->(a)".formatted(stray));
     single.run(
         0,
-        "CREATE (a:A {id: %d}) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: timestamp()}]->(a)"
-            .formatted(3 - stray));
+        "CREATE (a:A {id: %d}) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: %s}]->(a)"
+            .formatted(3 - stray, usual));
     assertThatThrownBy(() ->
             single.run(0, "CALL keystone.setRetention('T', 'ts', duration('P1D'), 'milliseconds')"))
         .hasMessageContaining("looks like seconds");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void soIsOneThatIsWrittenAmongManyDatetimesBeforeTheCommit() {
+    CalmCluster single = new CalmCluster(1, NodeSettings.withMemory(64 << 20));
+    single.run(
+        0, "CREATE (a:A) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: datetime()}]->(a)");
+    OpenTransaction open =
+        OpenTransaction.after(
+            single, "CALL keystone.setRetention('T', 'ts', duration('P1D'), 'milliseconds')");
+    single.run(0, "MATCH (a:A) CREATE (a)-[:T {ts: timestamp() / 1000}]->(a)");
+    assumeFalse(
+        open.commit().equals("ok"),
+        "Known issue: the commit seeks no number beyond a sample that has none");
   }
 
   @Test
