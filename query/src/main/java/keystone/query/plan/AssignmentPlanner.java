@@ -38,8 +38,8 @@ final class AssignmentPlanner {
 
   /**
    * As in Neo4j, an item starts a new stage if it reads what the stage so far writes, or writes
-   * what that reads, or if both set properties and one's are not written out. Neighbouring
-   * properties of one element count as one item.
+   * what that reads. It takes a key of a map for a property too. Neighbouring properties of one
+   * element count as one item.
    */
   private static List<Integer> stageSizes(Builder builder, List<Assignment> assignments) {
     List<Integer> sizes = new ArrayList<>();
@@ -51,16 +51,14 @@ final class AssignmentPlanner {
         to++;
       }
       List<Assignment> item = assignments.subList(from, to);
-      Effects own = new Effects(builder.context, builder.scope).addAssignments(item);
-      if (own.disturbs(stage)
-          || stage.disturbs(own)
-          || own.mayOverwrite(stage)
-          || stage.mayOverwrite(own)) {
+      Effects own =
+          new Effects(builder.context, builder.scope).addAssignments(item).addLookups(item);
+      if (own.disturbs(stage) || stage.disturbs(own)) {
         sizes.add(from - start);
         start = from;
         stage = own;
       } else {
-        stage.addAssignments(item);
+        stage.addAssignments(item).addLookups(item);
       }
     }
     sizes.add(assignments.size() - start);

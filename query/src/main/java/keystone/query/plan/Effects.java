@@ -132,10 +132,15 @@ final class Effects {
         || meet(created, other.read);
   }
 
-  /** Whether this may set any property, and the other sets some. */
-  boolean mayOverwrite(Effects other) {
-    Part any = new Part(Kind.PROPERTY, null);
-    return changed.contains(any) && meet(Set.of(any), other.changed);
+  /** Counts each name that these look up as a read of that property, be it only a key of a map. */
+  Effects addLookups(List<Assignment> assignments) {
+    Mentions mentions = new Mentions();
+    assignments.forEach(mentions::add);
+    mentions.properties.forEach(name -> read.add(new Part(Kind.PROPERTY, name)));
+    if (mentions.anyProperty) {
+      read.add(new Part(Kind.PROPERTY, null));
+    }
+    return this;
   }
 
   /** Creations commute with each other. No other two writes of one part do. */
