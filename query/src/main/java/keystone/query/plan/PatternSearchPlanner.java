@@ -46,7 +46,7 @@ final class PatternSearchPlanner {
   private final Set<String> sought = new HashSet<>();
   private final Clause.Match source;
   private boolean namesRepeat;
-  private final boolean usesConstraints;
+  private boolean ignoresConstraints;
 
   /** Takes a pattern that has a name, as have all its parts. */
   PatternSearchPlanner(
@@ -57,14 +57,18 @@ final class PatternSearchPlanner {
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
     this.source = source;
-    // Its direction decides the order of pages, and which of several shortest paths comes first.
+    // Where it starts decides the order of pages, unless it finds at most one path.
     Routes routes = builder.context.routes;
-    boolean plain = routes.plain || routes.detourOf(source) != null;
-    boolean onePath = areBothNamed(true) && pattern.selector().keepsOne();
-    this.usesConstraints = onePath || !plain;
-    boolean bothNamed = areBothNamed(usesConstraints);
+    this.ignoresConstraints =
+        (routes.plain || routes.detourOf(source) != null)
+            && !(areBothNamed() && pattern.selector().keepsOne());
+    int preference = selectivity(last).compareTo(selectivity(0));
+    boolean bothNamed = areBothNamed();
     this.fromBothEnds = bothNamed && canGoBack();
-    this.reversed = goesFromTheRight(!plain && !onePath);
+    // A search from one end follows the arrows if it has the choice, as a MATCH does.
+    this.reversed =
+        preference > 0
+            || (preference == 0 && !fromBothEnds && longLinksPoint(PathPattern.Arrow.LEFT));
     givenEnds.add(reversed ? last : 0);
     if (bothNamed) {
       givenEnds.add(reversed ? 0 : last);
@@ -87,17 +91,8 @@ final class PatternSearchPlanner {
     ONE
   }
 
-  private boolean areBothNamed(boolean byConstraints) {
-    return selectivity(0, byConstraints) == Selectivity.ONE
-        && selectivity(last, byConstraints) == Selectivity.ONE;
-  }
-
-  /** A search from one end follows the arrows if it has the choice, as a MATCH does. */
-  private boolean goesFromTheRight(boolean byConstraints) {
-    int preference = selectivity(last, byConstraints).compareTo(selectivity(0, byConstraints));
-    boolean fromOneEnd = !(areBothNamed(byConstraints) && canGoBack());
-    return preference > 0
-        || (preference == 0 && fromOneEnd && longLinksPoint(PathPattern.Arrow.LEFT));
+  private boolean areBothNamed() {
+    return selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
   }
 
   boolean suits() {
@@ -110,7 +105,7 @@ final class PatternSearchPlanner {
         single.addAll(MatchPattern.variablesOf(link));
       }
     }
-    return selectivity(givenEnds.getFirst(), usesConstraints) != Selectivity.NONE
+    return selectivity(givenEnds.getFirst()) != Selectivity.NONE
         && (fromBothEnds || !meetsInTheMiddle())
         && !namesRepeat
         && pattern.nodes().stream()
@@ -292,8 +287,8 @@ final class PatternSearchPlanner {
 
   /** As for a common ancestor. From either end alone, it would read all that lies below those. */
   private boolean meetsInTheMiddle() {
-    return selectivity(0, usesConstraints) != Selectivity.NONE
-        && selectivity(last, usesConstraints) != Selectivity.NONE
+    return selectivity(0) != Selectivity.NONE
+        && selectivity(last) != Selectivity.NONE
         && longLinksPoint(PathPattern.Arrow.LEFT)
         && longLinksPoint(PathPattern.Arrow.RIGHT);
   }
@@ -309,7 +304,7 @@ final class PatternSearchPlanner {
   }
 
   /** How well the node at a position is named. */
-  private Selectivity selectivity(int position, boolean byConstraints) {
+  private Selectivity selectivity(int position) {
     PathPattern.Node node = pattern.nodes().get(position);
     String name = Patterns.nodeName(pattern, position);
     Set<String> equated = new HashSet<>(Patterns.entries(node.properties()).keySet());
@@ -328,7 +323,7 @@ final class PatternSearchPlanner {
             node.labels() == null ? List.of() : List.of(node.labels()));
     if (builder.scope.has(name)
         || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
-        || (byConstraints
+        || (!ignoresConstraints
             && builder.context.catalog.uniques().stream()
                 .anyMatch(unique ->
                     unique.findsVertices()
