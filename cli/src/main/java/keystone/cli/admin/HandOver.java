@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.lease.Marker;
 import keystone.blob.lease.Markers;
@@ -24,6 +25,7 @@ public final class HandOver {
   private final Consumer<AdminCommand> directory;
   private final BlobStore blobs;
   private final OwnerRecord ownerRecord;
+  private final Supplier<OwnerRecord> latest;
   private final Markers markers;
 
   public HandOver(AdminClient admin, BlobStore blobs) {
@@ -34,12 +36,23 @@ public final class HandOver {
     this(
         image.clusterId(),
         image.ownerRecord(),
+        () -> admin.status(REPLY_TIMEOUT).join().image().ownerRecord(),
         command -> admin.call(command, REPLY_TIMEOUT).join(),
         blobs);
   }
 
   HandOver(
       long clusterId, OwnerRecord ownerRecord, Consumer<AdminCommand> directory, BlobStore blobs) {
+    this(clusterId, ownerRecord, () -> ownerRecord, directory, blobs);
+  }
+
+  HandOver(
+      long clusterId,
+      OwnerRecord ownerRecord,
+      Supplier<OwnerRecord> latest,
+      Consumer<AdminCommand> directory,
+      BlobStore blobs) {
+    this.latest = latest;
     this.directory = directory;
     this.blobs = blobs;
     this.ownerRecord = ownerRecord;
@@ -98,18 +111,22 @@ public final class HandOver {
       ownerEpoch =
           Math.max(ownerEpoch, marker.map(one -> one.ownerRecord().ownerEpoch()).orElse(0));
     }
-    OwnerRecord next =
-        ownerRecord.takenOver(ownerEpoch + 1, ThreadLocalRandom.current().nextLong());
-    mark(next, notice);
-    directory.accept(new AdminCommand.TakeBucket(next.ownerEpoch(), next.token()));
+    int nextEpoch = ownerEpoch + 1;
+    long token = ThreadLocalRandom.current().nextLong();
+    mark(() -> latest.get().takenOver(nextEpoch, token), notice);
+    directory.accept(new AdminCommand.TakeBucket(nextEpoch, token));
   }
 
-  /** The other copy may be in the middle of a renewal, and write its own marker once more. */
-  private void mark(OwnerRecord next, Duration notice) throws InterruptedException {
+  /**
+   * The other copy may be in the middle of a renewal, and write its own marker once more. This
+   * cluster may also go on renewing until the markers arrive, which must not then look like those
+   * of an old copy.
+   */
+  private void mark(Supplier<OwnerRecord> next, Duration notice) throws InterruptedException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      markers.write(next).join();
+      markers.write(next.get()).join();
       Thread.sleep(notice);
-      if (markers.judge(next).join().permitsWrites()) {
+      if (markers.judge(next.get()).join().permitsWrites()) {
         return;
       }
     }

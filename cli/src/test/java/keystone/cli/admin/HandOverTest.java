@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
@@ -70,6 +72,25 @@ final class HandOverTest {
 
     assertThat(new HandOver(7, moved, commands::add, bucket).followMove()).isEmpty();
     assertThat(commands).singleElement().isInstanceOf(AdminCommand.TakeBucket.class);
+  }
+
+  @Test
+  void renewalsBeforeASlowCommandsMarkersDoNotOutdateThem() throws InterruptedException {
+    OwnerRecord renewed = original.renewed(1, 2).renewed(2, 3);
+    markers.write(renewed).join();
+    Iterator<OwnerRecord> answers = Stream.iterate(original, _ -> renewed).iterator();
+    List<AdminCommand> commands = new ArrayList<>();
+
+    new HandOver(7, original, answers::next, commands::add, bucket).run(false, Duration.ZERO);
+
+    AdminCommand.TakeBucket taken = (AdminCommand.TakeBucket) commands.getFirst();
+    assertThat(renewed.serial()).isEqualTo(original.serial() + 2);
+    assertThat(
+            markers
+                .judge(renewed.takenOver(taken.ownerEpoch(), taken.token()))
+                .join()
+                .permitsWrites())
+        .isTrue();
   }
 
   private OwnerRecord handedOver(int ownerEpochs) {

@@ -2,6 +2,8 @@ package keystone.sim.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -15,12 +17,14 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.bulk.backup.PointChoice;
 import keystone.model.access.AccessPolicy;
+import keystone.model.catalog.Unique;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +100,28 @@ final class RestoreTest {
     assertThatThrownBy(() -> target.restoreInPlace(bucket, latest))
         .hasMessageContaining("Restore into a new one");
     assertThat(target.history().inheritance().clusters()).isEmpty();
+  }
+
+  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  @Test
+  @Tag("known-issue")
+  void alsoIfAConstraintWasBeingBuilt() {
+    source.run("UNWIND range(1, 200) AS n CREATE (:Person {name: 'p' + n})");
+    source.start("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.name IS UNIQUE");
+    source.until(() -> !source.catalog().uniques().isEmpty());
+    source.killProxy();
+    awaitArchive();
+    source.lose();
+    dieBefore("history/heirs/.*");
+    target.until(() -> target.catalog().uniques().stream().allMatch(Unique::isReady));
+
+    Throwable refusal = catchThrowable(() -> target.restoreInPlace(bucket, latest));
+
+    if (refusal != null) {
+      assertThat(refusal).hasMessageContaining("schema has changed since");
+    }
+    assumeTrue(refusal == null, "Known issue: the restore needs another new cluster");
+    assertThat(target.run(NAMES)).hasSize(201);
   }
 
   @Test

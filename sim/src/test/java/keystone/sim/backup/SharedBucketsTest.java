@@ -81,6 +81,7 @@ final class SharedBucketsTest {
     live.add(new Live(first, new ArrayList<>(List.of(first)), new HashSet<>(), new HashSet<>()));
     newBucket();
     write(live.getFirst());
+    estate.runFor(SETTLING);
     try {
       for (int step = 0; step < STEPS; step++) {
         takeStep(any(live));

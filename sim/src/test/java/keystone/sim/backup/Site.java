@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.lease.Markers;
@@ -99,6 +100,15 @@ final class Site {
         Fiber.submit(watcher, () -> HistoryClient.repeat(directory::look, _ -> true, () -> {}));
     until(reply::isDone);
     return reply.join().state();
+  }
+
+  void start(String statement) {
+    Statements proxy = proxies.getFirst();
+    proxy.start(() -> proxy.run(statement, Map.of()));
+  }
+
+  void killProxy() {
+    cluster.proxies().getFirst().kill();
   }
 
   /** Returns the first column. */
@@ -226,15 +236,16 @@ final class Site {
   /** Writes the markers of a takeover, and waits for the leases to end (B5). */
   private OwnerRecord mark(ClusterSession session, long clusterId) {
     Markers markers = new Markers(bucket, clusterId);
-    OwnerRecord next =
-        session.ownerRecord().takenOver(markers.latestOwnerEpoch().join() + 1, clusterId);
-    session.run(_ -> {
-      do {
-        markers.write(next).join();
-        Fiber.sleep(SETTINGS.bucketLease().toNanos());
-      } while (!markers.judge(next).join().permitsWrites());
-    });
-    return next;
+    int ownerEpoch = markers.latestOwnerEpoch().join() + 1;
+    OwnerRecord first = session.ownerRecord();
+    boolean isOwn = clusterId == session.bucketLayout().clusterId();
+    Supplier<OwnerRecord> next =
+        () -> (isOwn ? session.ownerRecord() : first).takenOver(ownerEpoch, clusterId);
+    do {
+      markers.write(next.get()).join();
+      session.run(_ -> Fiber.sleep(SETTINGS.bucketLease().toNanos()));
+    } while (!markers.judge(next.get()).join().permitsWrites());
+    return next.get();
   }
 
   private void restore(
