@@ -26,4 +26,5 @@ judged again against edges that come back; that lead was not tried.
 
 **Cost.** One upload for each rebuilt partition that is changed. If a key has changed in the tail, the lost partitions are read whole once.
 
-**Tests.** Six cases of `RebuildTest` and one of `InheritedDeleteTest` failed before. `ReinstateTest` fails with its two broken variants.
+**Tests.** A case of `ClosedVertexTest` had relied on the wrong inference, and now has the lock that an upgrade brings.
+Six cases of `RebuildTest` and one of `InheritedDeleteTest` failed before. `ReinstateTest` fails with its two broken variants.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Objects;
 import keystone.cli.Decoded;
 import org.jline.reader.EOFError;
 import org.jline.reader.ParsedLine;
@@ -20,7 +21,7 @@ final class Prompt extends LineReaderImpl {
     super(terminal);
     setParser(new UntilSemicolon());
     setOpt(Option.DISABLE_EVENT_EXPANSION);
-    getKeyMaps().get(MAIN).bind(new Reference(SELF_INSERT), "\t");
+    Objects.requireNonNull(getKeyMaps().get(MAIN)).bind(new Reference(SELF_INSERT), "\t");
     setVariable(SECONDARY_PROMPT_PATTERN, "%P ");
     setVariable(HISTORY_FILE, historyFile);
     setHistory(new WithoutPasswords());

@@ -137,14 +137,17 @@ final class ClosedVertexTest {
   }
 
   @Test
-  void aDeleteThatWasListedWithoutALockIsCompleted() {
+  void aDeleteThatAnEarlierReleaseListedWithoutALockIsCompleted() {
     VertexId shop = shop();
     cluster.administer(administration ->
         administration.transact(graph -> {
           new StagedDelete(shop).begin(graph);
           return true;
         }));
-    cluster.runUntil(() -> !cluster.catalog().locks().isEmpty());
+    SessionCommand inherit =
+        new SessionCommand.CloseVertices(CatalogLock.INHERITED.ticket(), List.of());
+    cluster.administer(administration -> administration.call(inherit).orThrow());
+    cluster.runUntil(() -> cluster.catalog().locks().stream().anyMatch(lock -> lock.closes(shop)));
     cluster.run(1, PAY);
     assertThat(degree()).isEqualTo("[1]");
   }
