@@ -15,10 +15,14 @@ ran is treated as damaged.
 
 - Building each constraint again, as `admin rebuild` does. A build that meets duplicates drops its constraint, and until it ends every lookup
   is a scan.
-- Sharing the check among proxies by slices. Deleting one of two duplicates also deletes the other's entry, perhaps in a slice that is
+- Sharing the check among proxies by slices. Deleting one of two duplicates can leave the other without an entry, perhaps in a slice that is
   already done. So only a comparison at one version can end a check.
 - A new state in the catalog, which would have had to wait for `admin finalize`. The slices of a ready constraint were unused, and 0.3.0's state
   machine lets a proxy mark them. At level 1 a finished check marks them as referred, which level 2 takes for not yet done.
+
+**A second tester**, a model, found that deleting the duplicate without the entry, as `status` asks, deleted the survivor's. Until a constraint is
+checked, a writer now reads an entry before it deletes it, which costs it one more read. If the duplicate that *owns* the entry is deleted, the other
+still lacks one until the next check.
 
 **Cost.** Two background scans of each inherited constraint's label, by one proxy, which starts again if that proxy ends. Each start of a
 proxy before `admin finalize` costs one build of each filter and one round of the locators. Neither was measured.

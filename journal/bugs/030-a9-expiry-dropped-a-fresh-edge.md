@@ -17,7 +17,8 @@ and the command is lost all the same. The old code judged a retention again in t
 closed type now waits, as a write does.
 
 **A second tester**, a model, found that the commit judged only the units again. A retention that was called on an empty type still expired every
-edge written before its commit, and passed a rival's cutoff in a finer unit. Both guards now run at the commit too.
+edge written before its commit, and passed a rival's cutoff in a finer unit. Both guards now run at the commit too. It also found that a first cutoff judged only its
+sample. That now searches for coarser units, as a retention does.
 
 **Cost.** Writes to a type wait while its first retention, or a leaping cutoff, is judged at the commit. That is a sample of 10,000 times and a search by
 segments' bounds, but all of the edges if their times are floats. It was not measured. Ordinary moves of a cutoff close nothing.

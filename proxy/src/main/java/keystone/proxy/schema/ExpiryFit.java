@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -69,14 +70,25 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
       requireTimeLike(kind, sample);
     }
     if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), sample);
+      requireSameUnit(cutoff.whole(), withCoarserUnits(sample, cutoff.whole()));
     }
   }
 
   void requireStillFit(TimeKind kind, TimePoint cutoff) {
-    if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), stored.sample());
+    List<Object> sample = kind.isNumber() ? stored.sample() : List.of();
+    if (!numbersIn(sample).isEmpty()) {
+      requireSameUnit(cutoff.whole(), withCoarserUnits(sample, cutoff.whole()));
     }
+  }
+
+  /** The sample, and from beyond it a time of each unit that the cutoff would expire whole. */
+  private List<Object> withCoarserUnits(List<Object> sample, long cutoff) {
+    return sample.size() < StoredTimes.SAMPLE_SIZE
+        ? sample
+        : Stream.concat(
+                sample.stream(),
+                numbersInUnits(unit -> cutoff / Unit.TOWARDS_NEXT > unit.lastApparent()))
+            .toList();
   }
 
   /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
@@ -106,7 +118,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     Stream<Object> times = sample.stream();
     if (sample.size() >= StoredTimes.SAMPLE_SIZE
         && (!numbersIn(sample).isEmpty() || hasNumberBeyond.getAsBoolean())) {
-      times = Stream.concat(times, numbersInOtherUnits(retention.unit()));
+      times = Stream.concat(times, numbersInUnits(other -> other != retention.unit()));
     }
     return times
         .flatMap(time -> Stream.ofNullable(retention.misfit(time)))
@@ -117,9 +129,9 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   /** These are sought beyond the sample, since an edge in a coarser unit would be lost. */
-  private Stream<Object> numbersInOtherUnits(Unit unit) {
+  private Stream<Object> numbersInUnits(Predicate<Unit> sought) {
     return Arrays.stream(Unit.values())
-        .filter(other -> other != unit)
+        .filter(sought)
         .flatMap(other -> stored.oneBetween(other.firstApparent(), other.lastApparent()));
   }
 

@@ -150,10 +150,9 @@ public final class EntryTable {
    */
   public void release(List<Claim> claims) {
     Map<VertexId, Owner> owners =
-        ownersOf(
-            claims.stream().filter(claim -> !claim.unique.isReady()).map(Claim::entry).toList());
+        ownersOf(claims.stream().filter(claim -> !isCertain(claim)).map(Claim::entry).toList());
     for (Claim claim : claims) {
-      if (claim.unique.isReady()) {
+      if (isCertain(claim)) {
         writes.deleteVertex(claim.entry);
         continue;
       }
@@ -164,6 +163,11 @@ public final class EntryTable {
         owners.remove(claim.entry);
       }
     }
+  }
+
+  /** An earlier release may have let in duplicates, of which only one owns the entry (U11). */
+  private static boolean isCertain(Claim claim) {
+    return claim.unique.isReady() && !claim.unique.needsCheck();
   }
 
   /** Adds entries, unless one of them exists or is claimed twice. Then it returns such a claim. */

@@ -80,7 +80,7 @@ final class MemorySchema {
               properties,
               Unique.FIRST_ENTRY_LABEL + id,
               Unique.State.READY,
-              Slices.UNTOUCHED,
+              Slices.ALL_DONE,
               Unique.NO_WORKER));
       publish();
       return true;

@@ -75,8 +75,8 @@ final class InheritedSchemaTest {
     cluster.finalizeUpgrade();
     cluster.runUntil(() -> String.valueOf(cluster.latestTick).contains("breaks it (nodes: 1)"));
     assertThat(mail().needsCheck()).isTrue();
-    // This also deletes the entry that the other one owns.
     cluster.run(0, "MATCH (p:Person {id: 10}) DELETE p");
+    assertThat(cluster.run(0, "MATCH (p:Person {mail: 1}) RETURN p.id")).isEqualTo("[1]");
     cluster.runUntil(() -> !mail().needsCheck());
     assertThat(cluster.run(0, CHECK)).isEqualTo("[9, 9, 0, 0]");
   }

@@ -79,6 +79,9 @@ final class RetentionFitTest {
         0,
         "CREATE (a:A {id: %d}) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: %s}]->(a)"
             .formatted(3 - stray, usual));
+    assertThatThrownBy(
+            () -> single.run(0, "CALL keystone.expireBefore('T', 'ts', timestamp() - 3600000)"))
+        .hasMessageContaining("looks like seconds");
     assertThatThrownBy(() ->
             single.run(0, "CALL keystone.setRetention('T', 'ts', duration('P1D'), 'milliseconds')"))
         .hasMessageContaining("looks like seconds");
