@@ -44,6 +44,7 @@ final class Exchange {
   private final Site.Request request;
   private final Loop loop;
   private final Map<String, @Nullable Object> fields;
+  private final MemoryBudget.Account memory;
   private final long valueBytes;
   private final String replyType;
   private final MeteredBuffer reply;
@@ -57,6 +58,7 @@ final class Exchange {
   Exchange(Site.Request request, Loop loop, MemoryBudget.Account memory) {
     this.request = request;
     this.loop = loop;
+    this.memory = memory;
     this.fields = JsonReader.fieldsOf(request.body(), memory);
     this.valueBytes = memory.usedBytes();
     this.replyType = MediaTypes.accepted(request).orElseThrow();
@@ -210,6 +212,7 @@ final class Exchange {
     }
     long startNanos = loop.nowNanos();
     Map<String, @Nullable Object> parameters = values("parameters");
+    transaction.countMemoryWith(memory);
     PreparedStatement statement = transaction.prepare(text);
     out.writeObjectFieldStart("data");
     out.writeObjectField("fields", statement.columns());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
@@ -52,9 +53,14 @@ final class DebtQueue {
         && account.tryToPay(cpuNanos, coldReads, !isNew, nowNanos) == 0;
   }
 
-  /** Waits until it can pay, or for new work throws a retryable error. */
-  void awaitAndPay(Lifeline lifeline, double cpuNanos, double coldReads, boolean isNew) {
-    long sinceNanos = loop.nowNanos();
+  /**
+   * Waits until it can pay. Once its patience has run out, new work gets a retryable error, and
+   * other work runs into debt.
+   */
+  void awaitAndPay(
+      Lifeline lifeline, double cpuNanos, double coldReads, boolean isNew, long sinceNanos) {
+    BooleanSupplier isOverdue =
+        () -> !isNew && loop.nowNanos() - sinceNanos >= Lifeline.PATIENCE_NANOS;
     ArrayDeque<Lifeline> line = isNew ? fresh : underWay;
     if (isNew && fresh.isEmpty()) {
       overload.began(sinceNanos);
@@ -62,10 +68,17 @@ final class DebtQueue {
       throw refusal();
     }
     line.add(lifeline);
+    Loop.Timer alarm =
+        loop.schedule(
+            Math.max(0, sinceNanos + Lifeline.PATIENCE_NANOS - loop.nowNanos()), lifeline::wake);
     try {
       while (true) {
-        lifeline.await(() -> line.getFirst().equals(lifeline));
+        lifeline.await(() -> line.getFirst().equals(lifeline) || isOverdue.getAsBoolean());
         long nowNanos = loop.nowNanos();
+        if (isOverdue.getAsBoolean()) {
+          account.pay(cpuNanos, coldReads, nowNanos);
+          return;
+        }
         long waitNanos =
             !isNew || underWay.size() < MAX_UNDER_WAY
                 ? account.tryToPay(cpuNanos, coldReads, !isNew && fresh.isEmpty(), nowNanos)
@@ -84,6 +97,7 @@ final class DebtQueue {
         reviewLimits.run();
       }
     } finally {
+      alarm.cancel();
       line.remove(lifeline);
       if (!line.isEmpty()) {
         line.getFirst().wake();

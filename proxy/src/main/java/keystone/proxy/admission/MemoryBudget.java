@@ -36,12 +36,12 @@ public final class MemoryBudget {
   }
 
   public Account open() {
-    return new Account(null);
+    return open(null);
   }
 
   /** An account that also counts against a team, if one is given. */
   public Account open(@Nullable TeamAccount team) {
-    return new Account(team);
+    return new Account(team, new AtomicLong());
   }
 
   /** What one request or transaction holds. For one thread. */
@@ -50,8 +50,17 @@ public final class MemoryBudget {
     private long usedBytes;
     private long heldBytes;
 
-    private Account(@Nullable TeamAccount team) {
+    /** What it and the accounts beside it hold together. */
+    private final AtomicLong clientBytes;
+
+    private Account(@Nullable TeamAccount team, AtomicLong clientBytes) {
       this.team = team;
+      this.clientBytes = clientBytes;
+    }
+
+    /** Another account of the same client, whose memory no retry would free. */
+    public Account openBeside(@Nullable TeamAccount itsTeam) {
+      return new Account(itsTeam, clientBytes);
     }
 
     public long usedBytes() {
@@ -98,13 +107,7 @@ public final class MemoryBudget {
       long quotaBytes =
           settings.memoryBytes() == Team.NO_QUOTA ? totalBytes : settings.memoryBytes();
       if (wantedBytes > Math.min(limitBytes(), quotaBytes)) {
-        throw new KeystoneException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "This needs more than the "
-                + (Math.min(limitBytes(), quotaBytes) >> 20)
-                + " MiB of memory that "
-                + (quotaBytes < limitBytes() ? "its team" : "one transaction")
-                + " may use");
+        throw tooLarge(quotaBytes);
       }
       long beforeBytes = heldBytes;
       hold(wantedBytes);
@@ -112,7 +115,11 @@ public final class MemoryBudget {
       long freeBytes = totalBytes + (small ? totalBytes / 4 : 0) - takenBytes.get();
       long teamBytes = team == null || settings.id() == 0 ? 0 : team.memoryBytes.get();
       if (freeBytes < 0 || teamBytes > 2 * freeBytes || (!small && teamBytes > quotaBytes)) {
+        long ownBytes = clientBytes.get();
         hold(beforeBytes);
+        if (ownBytes > quotaBytes || (teamBytes > 0 && ownBytes > 2 * (totalBytes - ownBytes))) {
+          throw tooLarge(quotaBytes);
+        }
         throw new KeystoneException(
             ErrorCode.OVERLOADED,
             (freeBytes < 0 ? "The proxy's" : "The team's")
@@ -120,7 +127,18 @@ public final class MemoryBudget {
       }
     }
 
+    private KeystoneException tooLarge(long quotaBytes) {
+      return new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "This needs more than the "
+              + (Math.min(limitBytes(), quotaBytes) >> 20)
+              + " MiB of memory that "
+              + (quotaBytes < limitBytes() ? "its team" : "one transaction")
+              + " may use");
+    }
+
     private void hold(long bytes) {
+      clientBytes.addAndGet(bytes - heldBytes);
       takenBytes.addAndGet(bytes - heldBytes);
       if (team != null) {
         team.memoryBytes.addAndGet(bytes - heldBytes);

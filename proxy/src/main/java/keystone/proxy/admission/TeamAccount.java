@@ -121,10 +121,12 @@ public final class TeamAccount {
 
   /** Names what holds the team back. */
   synchronized String obstacle(long nowNanos) {
-    if (coldQuota.waitNanos(nowNanos) > 0) {
+    if (coldQuota.waitNanos(nowNanos, SURPLUS_SECONDS) > 0) {
       return "its quota of cold reads";
     }
-    return cpuQuota.waitNanos(nowNanos) > 0 ? "its quota of processor time" : "its fair share";
+    return cpuQuota.waitNanos(nowNanos, SURPLUS_SECONDS) > 0
+        ? "its quota of processor time"
+        : "its fair share";
   }
 
   private void noteLimits() {

@@ -6,6 +6,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Meter;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction's dealings with admission: its place, and the work that it does for its team.
@@ -57,6 +58,8 @@ public final class TransactionMeter implements Meter {
   private boolean holdsOthersUp;
   private boolean closed;
   private boolean admitted;
+  private boolean turnedAway;
+  private MemoryBudget.@Nullable Account clientMemory;
   private boolean continues;
   private boolean running;
   private boolean waitsForRoom;
@@ -78,6 +81,15 @@ public final class TransactionMeter implements Meter {
 
   public TeamAccount account() {
     return account;
+  }
+
+  /** Takes the account of the client's requests and replies. */
+  public void setClientMemory(MemoryBudget.Account memory) {
+    clientMemory = memory;
+  }
+
+  public MemoryBudget.Account openMemory(MemoryBudget budget) {
+    return clientMemory == null ? budget.open(account) : clientMemory.openBeside(account);
   }
 
   /** So far, here and in storage nodes. Writes count once they are paid for. */
@@ -146,12 +158,26 @@ public final class TransactionMeter implements Meter {
       pace(stepSinceNanos);
       return;
     }
-    ledger.reviewIfDue(stepSinceNanos);
+    payAdvance();
+  }
+
+  /**
+   * Comes before new work costs anything, planning too, or refusals alone would keep a team in
+   * debt. It may have to wait, or be refused as retryable.
+   */
+  public void payAdvance() {
+    if (admitted || paidCpuNanos > 0) {
+      return;
+    }
+    long nowNanos = loop.nowNanos();
+    ledger.reviewIfDue(nowNanos);
     if (account.isLimited()) {
       double nanos = Math.max(MIN_ADVANCE_NANOS, team.usualCpuNanos);
       double part =
           Math.min(1, MAX_ADVANCE_NANOS / TeamAccount.workNanos(nanos, team.usualColdReads));
-      prepay(part * nanos, part * team.usualColdReads, stepSinceNanos);
+      turnedAway = true;
+      prepay(part * nanos, part * team.usualColdReads, nowNanos);
+      turnedAway = false;
     }
   }
 
@@ -283,7 +309,7 @@ public final class TransactionMeter implements Meter {
     long nowNanos = loop.nowNanos();
     addOwnWork(nowNanos);
     count();
-    if (account.isLimited()) {
+    if (account.isLimited() && !turnedAway) {
       settle(nowNanos);
     }
     if (admitted) {
@@ -304,15 +330,16 @@ public final class TransactionMeter implements Meter {
     for (long paid = 0;
         paid < count && loop.nowNanos() - nowNanos < Lifeline.PATIENCE_NANOS;
         paid++) {
-      prepay(nanos / (double) count, reads / (double) count, loop.nowNanos());
+      prepay(nanos / (double) count, reads / (double) count, nowNanos);
     }
   }
 
-  private void prepay(double nanos, double reads, long nowNanos) {
+  /** Takes the time from which its patience runs. */
+  private void prepay(double nanos, double reads, long sinceNanos) {
     boolean isNew = !admitted && !continues;
-    if (!team.debtQueue.tryToPay(nanos, reads, isNew, nowNanos)) {
+    if (!team.debtQueue.tryToPay(nanos, reads, isNew, loop.nowNanos())) {
       stepExcused = true;
-      withoutPlace(() -> team.debtQueue.awaitAndPay(lifeline, nanos, reads, isNew));
+      withoutPlace(() -> team.debtQueue.awaitAndPay(lifeline, nanos, reads, isNew, sinceNanos));
     }
     paidCpuNanos += nanos;
     paidColdReads += reads;

@@ -111,7 +111,7 @@ public final class Attempt implements Graph {
     this.catalog = snapshot.catalog();
     TransactionMeter meter = lifeline.meter() instanceof TransactionMeter own ? own : null;
 
-    this.memory = services.memory().open(meter == null ? null : meter.account());
+    this.memory = meter == null ? services.memory().open() : meter.openMemory(services.memory());
     this.view = viewOf(snapshot, meter);
     this.present =
         snapshot.isOfCheckpoint()

@@ -78,7 +78,7 @@ final class BoltSession {
     this.loop = service.loop();
     this.silenceSeconds = service.silenceSeconds();
     this.memory = memory;
-    this.setAsideMemory = service.budget().open();
+    this.setAsideMemory = memory.openBeside(null);
     this.connectionId = connectionId;
     this.version = version;
     this.warnings = Warnings.of(version);

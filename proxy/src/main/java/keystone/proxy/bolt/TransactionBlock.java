@@ -55,6 +55,7 @@ final class TransactionBlock {
           "A transaction may have at most " + MAX_OPEN_RESULTS + " unconsumed results");
     }
     Transaction own = mode == Mode.EXPLICIT ? requireNonNull(active) : beginTransaction();
+    own.countMemoryWith(outlet.memory());
     long queryId = statementCount++;
     ResultStream result = new ResultStream(outlet, own, own.prepare(run.text()), mode, queryId);
     boolean consumed = result.run(run.parameters());

@@ -174,6 +174,7 @@ public final class LockEscalation {
     if (own == null || !needed.stream().allMatch(own::closes)) {
       attempt.requireUpToDate();
       vertices.acquire(CatalogLock.digestsOf(needed));
+      tellMeter();
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The vertices to delete kept changing");
     }
   }
@@ -204,6 +205,11 @@ public final class LockEscalation {
     if (turn == null && element != Conflict.NO_ELEMENT) {
       turn = queues.awaitTurn(element, loop, lifeline);
     }
-    meter.setHoldsOthersUp(turn != null);
+    tellMeter();
+  }
+
+  /** It must not sleep for its team's quota while other teams may be waiting for it. */
+  private void tellMeter() {
+    meter.setHoldsOthersUp(turn != null || holdsLock());
   }
 }

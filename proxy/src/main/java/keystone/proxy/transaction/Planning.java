@@ -1,10 +1,13 @@
 package keystone.proxy.transaction;
 
+import java.util.concurrent.atomic.AtomicLong;
 import keystone.model.catalog.Catalog;
+import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Workers;
 import keystone.query.PreparedStatement;
 import keystone.query.QueryEngine;
+import keystone.runtime.Loop;
 
 /** Plans statements: short ones on the calling fiber, and long ones where they stall no loop. */
 public final class Planning {
@@ -18,9 +21,27 @@ public final class Planning {
     this.workers = workers;
   }
 
-  PreparedStatement prepare(String text, Catalog catalog, Lifeline lifeline) {
-    return text.length() <= LONG_TEXT_CHARS
-        ? engine.prepare(text, catalog)
-        : workers.call(() -> engine.prepare(text, catalog), lifeline);
+  PreparedStatement prepare(
+      String text, Catalog catalog, Lifeline lifeline, TransactionMeter meter) {
+    meter.payAdvance();
+    if (text.length() <= LONG_TEXT_CHARS) {
+      return engine.prepare(text, catalog);
+    }
+    Loop clock = lifeline.loop();
+    AtomicLong nanos = new AtomicLong();
+    try {
+      return workers.call(
+          () -> {
+            long startNanos = clock.nowNanos();
+            try {
+              return engine.prepare(text, catalog);
+            } finally {
+              nanos.set(clock.nowNanos() - startNanos);
+            }
+          },
+          lifeline);
+    } finally {
+      meter.addRemoteWork(nanos.get(), 0);
+    }
   }
 }

@@ -11,6 +11,7 @@ import keystone.model.Strings;
 import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.AttemptMode;
 import keystone.proxy.management.AdministrativeCalls;
@@ -42,6 +43,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private String redactedText = "";
   private @Nullable ProxyBatches batches;
   private @Nullable KeystoneException explained;
+  private MemoryBudget.@Nullable Account clientMemory;
   private boolean wroteData;
   private boolean changedSchema;
   private boolean closed;
@@ -76,7 +78,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     identity.requireUnexpired(loop);
     lifeline.check();
     PreparedStatement statement =
-        services.planning().prepare(text, services.graph().directory().latestCatalog(), lifeline);
+        services
+            .planning()
+            .prepare(text, services.graph().directory().latestCatalog(), lifeline, attempts.meter);
     // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
     redactedText = statement.redactedText();
@@ -108,6 +112,12 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     } catch (KeystoneException e) {
       throw explain(e);
     }
+  }
+
+  @Override
+  public void countMemoryWith(MemoryBudget.Account client) {
+    clientMemory = client;
+    attempts.meter.setClientMemory(client);
   }
 
   @Override
@@ -309,6 +319,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     ProxyTransaction batch =
         new ProxyTransaction(services, options, identity, attempts.client.clearance().forBatch());
     batch.attempts.meter.continueStatement();
+    if (clientMemory != null) {
+      batch.countMemoryWith(clientMemory);
+    }
     batch.text = text;
     batch.redactedText = redactedText;
     batch.bill.openForBatch(redactedText);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.query.PreparedStatement;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
@@ -39,6 +40,11 @@ public interface Transaction extends AutoCloseable {
 
   /** Comes before each row goes to the client. Throws if the user may no longer have it. */
   void checkRights();
+
+  /**
+   * Takes the account of the client's requests and replies, so that it is not taken for a rival.
+   */
+  default void countMemoryWith(MemoryBudget.Account client) {}
 
   /**
    * A failure as the client must hear it, given what has taken effect. Whoever reports one that

@@ -22,6 +22,16 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aClientsOwnAccountsAreNoRivals() {
+    TeamAccount team = new TeamAccount(new Team(1, "small", 100, 0, 0, 10 << 20));
+    MemoryBudget.Account parameters = budget.open(team);
+    parameters.charge(6 << 20);
+
+    assertThatThrownBy(() -> parameters.openBeside(team).charge(6 << 20))
+        .hasMessageContaining("its team may use");
+  }
+
+  @Test
   void aTeamLeavesRoomForOthers() {
     TeamAccount greedy = new TeamAccount(Team.withDefaults(1, "greedy"));
     budget.open(greedy).charge(50 << 20);
