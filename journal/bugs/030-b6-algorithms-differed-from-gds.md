@@ -16,4 +16,4 @@ each vertex's creation stamp, as batches do. `gds.util.asNode` tests it too, aga
 **Cost.** 12 bytes for each projected vertex. The first projection makes the stamp's name, so that new vertices with a key get one from then on.
 By reading, a key that is freed and taken again between that first projection's snapshot and its call is not noticed.
 
-**Tests.** Two cases of `known-answers.txt`. The testers' cases and script failed before the fix.
+**Tests.** Two cases of `known-answers.txt` failed without the fixes.

@@ -23,7 +23,8 @@ different characters is refused as too complex sooner.
 
 **Tests.** `LargeArgumentsTest` calls every function with large values, and measures the thread's own time and allocation between
 checkpoints. It hung in `truncate` and failed at `toFloatList` before their fixes. `LargeCallsTest` calls every procedure on a real proxy.
-The searches and merges were seen to fail only by the tester's scripts: their first tests passed in milliseconds, because the schema in memory
+The ten searches of `LargeArgumentsTest` all timed out on the old code, where earlier ones still ran beside later ones. The merges were seen to fail only by the
+tester's script. At first the searches passed in milliseconds, because the schema in memory
 made a range index of a full-text one, and any refusal counted. They now accept only an answer, a timeout or a limit.
 
 **Not done.** Storage nodes still analyse one text without a pause.
