@@ -19,6 +19,20 @@ A flush now indexes at most 500,000 terms, and leaves the rest to the index job.
 no refusal. The cost is that searches scan such a segment until it is indexed, and that a busy node paces text builds by their terms.
 `LongTextFlushTest` failed without the fix.
 
+## After the bucket returns
+
+The figures of 0.3.0 had 1,491 requests refused just after an outage of 60 s, at 12,000 traversals a second on 8 cores. On 4 cores, with
+`bench churn --size 1 --nodes 4 --rate 3000 --at 5-65:throttle:100`, I saw the stall but no refusal. Every partition's flush falls due at once
+when the bucket returns. While swapping keeps the room free, those flushes now take turns over six seconds, as a backup's do.
+
+| Single runs | Worst second's p99, ms | Seconds over 100 ms | Refused |
+|---|---|---|---|
+| Before | 2,277 | 6 | 0 |
+| After | 1,196 | 5 | 0 |
+
+So a stall remains, and nothing shows that the refusals at the full rate are gone. `FullRoomTest.theFlushesThatAnOutageHeldBackTakeTurns`
+failed without the change.
+
 ## Two weaknesses that an unrelated change exposed
 
 A change of timing made three cases of `FullRoomTest` fail, which had passed by luck.

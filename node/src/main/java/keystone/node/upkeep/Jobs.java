@@ -157,7 +157,7 @@ public final class Jobs {
       if (bucketLeased && term.mayStartJobs()) {
         boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
-          toFlush.add(term);
+          (isBacklogThatCanWait(term) ? awaited : toFlush).add(term);
         } else if (mayFlush && (isAwaited(term) || (term.isFlushOverdue(now) && mayCutLog(term)))) {
           awaited.add(term);
         } else if (mayFlush
@@ -199,6 +199,18 @@ public final class Jobs {
   /** A flush that could wait must not cut from the log what a replica that is away has missed. */
   private boolean mayCutLog(Term term) {
     return agent.image().isSettled(term.primary.placement());
+  }
+
+  /**
+   * After an outage every flush is due at once. While swapping keeps the room free, they take
+   * turns.
+   */
+  private boolean isBacklogThatCanWait(Term term) {
+    return term.owedFlushTicks > STALLED_FLUSH_TICKS
+        && node.replicas().swappedBytes() > 0
+        && !node.pressure().isNearlyOutOfRoom()
+        && !node.pressure().isRoomWanted()
+        && logBytes(term) <= node.settings().partitionLogBytes();
   }
 
   private boolean isAwaited(Term term) {

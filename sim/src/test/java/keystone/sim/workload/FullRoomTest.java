@@ -82,6 +82,26 @@ class FullRoomTest {
   }
 
   @Test
+  void theFlushesThatAnOutageHeldBackTakeTurns() {
+    calm = new CalmCluster(seed, 96, NodeSettings.withMemory(2 << 20).withSwap(64 << 20));
+    offerFor(1);
+    calm.cluster.setBlobErrorRate(1);
+    offerFor(25);
+    calm.cluster.setBlobErrorRate(0);
+    long before = segments();
+    calm.runUntil(() -> segments() > before);
+
+    calm.simulation.runFor(Duration.ofMillis(250));
+    assertThat(segments() - before).isLessThan(10);
+    offerFor(8);
+    assertThat(segments() - before).isGreaterThan(40);
+  }
+
+  private long segments() {
+    return calm.cluster.bucket().names().stream().filter(name -> name.endsWith(".seg")).count();
+  }
+
+  @Test
   void andRefuseAtOnceWhenTheirSwapSpaceIsFull() {
     calm = new CalmCluster(seed, SMALL.withSwap(64 << 10));
     assertWritesAreRefusedAfter(5);
