@@ -39,5 +39,6 @@ A change of timing made three cases of `FullRoomTest` fail, which had passed by 
 
 - A primary whose own log was shorter than the average was asked for no flush, so it never said that flushes had stalled, and writers held
   their connections. A failed flush now stays owed under pressure. My first two tries went by the lease, which that node still held.
+  I left one of them in, and it refused a new cluster's first writes in five other tests, before any lease was granted. It is gone.
 - A team's use of the room was estimated from what the node's led copies had on the heap. If just those were swapped out, one team filled
   97% of the room. Swapped bytes now count in proportion.

@@ -130,8 +130,7 @@ public final class Jobs {
             && node.pressure().usedShare() > REHEARSE_ABOVE_SHARE;
     Term longest = null;
     int led = 0;
-    // Its own logs may all be too short to be asked for, while others' fill the room.
-    boolean stalled = !bucketLeased && bucket.isOutOfReach();
+    boolean stalled = false;
     int flushes = 0;
     long flushingBytes = 0;
     List<Term> ready = new ArrayList<>();
