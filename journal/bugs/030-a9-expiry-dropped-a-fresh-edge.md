@@ -21,7 +21,9 @@ edge written before its commit, and passed a rival's cutoff in a finer unit. Bot
 sample. That now searches for coarser units, as a retention does.
 
 **Cost.** Writes to a type wait while its first retention, or a leaping cutoff, is judged at the commit. That is a sample of 10,000 times and a search by
-segments' bounds, but all of the edges if their times are floats. It was not measured. Ordinary moves of a cutoff close nothing.
+segments' bounds, but all of the edges if their times are floats. It was not measured. If the proxy stalls then, the type stays
+closed until its session ends. Ordinary moves of a cutoff close nothing, and nor does a new length for a retention. At first that did, and
+`AbandonedWorkTest` showed a stalled call blocking its own correction.
 
 **What is left.** A number below a billion is no time from 2001 to 2096 in any unit, so nothing tells seconds of 1999 from milliseconds of 1970.
 If none of 10,000 sampled times is a number, the call now reads the whole type for one, which `RetentionFitTest` showed it did not. The commit does

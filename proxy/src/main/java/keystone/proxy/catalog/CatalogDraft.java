@@ -131,9 +131,18 @@ public final class CatalogDraft {
     return edits.subList(count, edits.size()).stream().map(CatalogEdit::target).toList();
   }
 
+  public boolean hasVerdicts() {
+    return !judged.isEmpty();
+  }
+
   /** The types whose stored times can rule it out. */
   public List<Integer> judgedTypes() {
-    return judged.stream().map(Judged::type).distinct().sorted().toList();
+    return judged.stream()
+        .map(Judged::type)
+        .filter(type -> type != Catalog.UNKNOWN)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** What to commit. Throws if what has been written since the calls rules it out. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -61,6 +62,11 @@ public record CatalogEdit(
 
   public CatalogEdit judgedAgain(int type, Verdict verdict) {
     return new CatalogEdit(changes, action, precondition, Map.of(type, verdict), replaced);
+  }
+
+  /** One that its commit brings up to date, and needs no type closed for. */
+  public CatalogEdit revised(Supplier<List<SessionCommand>> revision) {
+    return judgedAgain(Catalog.UNKNOWN, _ -> revision.get());
   }
 
   /** What it does, and to what. Provisional ids are left out, since a replay may give others. */

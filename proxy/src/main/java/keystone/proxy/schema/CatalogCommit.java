@@ -81,7 +81,7 @@ public final class CatalogCommit {
     if (draft.changes().isEmpty()) {
       return administration.knownVersion();
     }
-    if (!draft.judgedTypes().isEmpty()) {
+    if (draft.hasVerdicts()) {
       // Such a call counts as a write, so there are no schema commands.
       try (ClosedTypes closed = new ClosedTypes(administration)) {
         long version = publish(closed.judge(draft, new WriteSet()));

@@ -26,7 +26,7 @@ final class ClosedTypes implements AutoCloseable {
 
   /** Returns what to send for a draft, or throws if the times with these writes rule it out. */
   List<SessionCommand> judge(CatalogDraft draft, WriteSet writes) {
-    if (draft.judgedTypes().isEmpty()) {
+    if (!draft.hasVerdicts()) {
       return draft.changes();
     }
     for (List<Integer> types :

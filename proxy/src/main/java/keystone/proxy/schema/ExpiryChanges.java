@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -169,27 +170,31 @@ public record ExpiryChanges(
     SessionCommand firstCutoff =
         new SessionCommand.Expire(
             retention.movedAt(now.certainSeconds()).expiry(type, stored.property()));
-    boolean mayMeetMisfits =
-        !retain.allowsOtherTimes() && !refusesOtherTimes(draft.base().time(type), retain.unit());
-    return edit(time, List.of(set, firstCutoff), action)
-        .judgedAgain(
-            type,
-            latest -> {
-              ExpiryFit again = fit.readBy(latest::apply);
-              if (mayMeetMisfits) {
-                again.requirePastCutoff(
-                    retention.unit(), administration.latestCatalog().time(type));
-                again.requireStillFit(retention);
-              }
-              if (!hadTimes) {
-                again.requireSurvivor(atMost);
-              }
-              // The directory would take the time that has passed for a leap of the clocks.
-              long passedSeconds = NANOSECONDS.toSeconds(loop.nowNanos() - startNanos);
-              Retention due = retention.movedAt(retention.clockSeconds() + passedSeconds);
-              return List.of(
-                  new SessionCommand.SetRetention(type, stored.property(), due), firstCutoff);
-            });
+    Supplier<List<SessionCommand>> upToDate =
+        () -> {
+          // The directory would take the time that has passed for a leap of the clocks.
+          long passedSeconds = NANOSECONDS.toSeconds(loop.nowNanos() - startNanos);
+          Retention due = retention.movedAt(retention.clockSeconds() + passedSeconds);
+          return List.of(
+              new SessionCommand.SetRetention(type, stored.property(), due), firstCutoff);
+        };
+    CatalogEdit edit = edit(time, List.of(set, firstCutoff), action);
+    if (refusesOtherTimes(draft.base().time(type), retain.unit()) && !retain.allowsOtherTimes()) {
+      return edit.revised(upToDate);
+    }
+    return edit.judgedAgain(
+        type,
+        latest -> {
+          ExpiryFit again = fit.readBy(latest::apply);
+          if (!retain.allowsOtherTimes()) {
+            again.requirePastCutoff(retention.unit(), administration.latestCatalog().time(type));
+            again.requireStillFit(retention);
+          }
+          if (!hadTimes) {
+            again.requireSurvivor(atMost);
+          }
+          return upToDate.get();
+        });
   }
 
   private static boolean refusesOtherTimes(@Nullable TimeProperty committed, Retention.Unit unit) {

@@ -79,10 +79,7 @@ final class AbandonedWorkTest {
   void aCommandIsNotSentAgain() {
     cluster.run(0, "CREATE INDEX paid FOR (a:A) ON (a.paid)");
     loseTicks(tick ->
-        tick.work()
-            .commands()
-            .contains(
-                new SessionCommand.ChangeCatalog(List.of(new SessionCommand.DropIndex("paid")))));
+        tick.work().commands().stream().anyMatch(SessionCommand.ChangeCatalog.class::isInstance));
     assertUnknown("DROP INDEX paid");
     heal();
     assertThat(cluster.catalog().indexes()).hasSize(1);
