@@ -43,7 +43,7 @@ final class Round {
   private final List<List<String>> undo = new ArrayList<>();
   private final Map<Member, Instant> stopping = new HashMap<>();
   private final SlowFaults slowFaults;
-  private final Set<Set<String>> cutLinks = new HashSet<>();
+  private final Set<List<String>> cutLinks = new HashSet<>();
   private Status status;
   private boolean blobsTroubled;
   private boolean drained;
@@ -114,7 +114,7 @@ final class Round {
             from.role().equals("directory") ? any(status.members("directory")) : oftenTheLeader();
         if (runs(from) && runs(to)) {
           slowFaults.cut(from, to);
-          cutLinks.add(Set.copyOf(List.of(from.name(), to.name())));
+          cutLinks.add(List.of(from.name(), to.name()));
         }
       }
     }

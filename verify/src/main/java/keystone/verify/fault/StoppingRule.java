@@ -7,13 +7,14 @@ import java.util.Set;
  * When a member of the directory may outlast its SIGTERM (P9a).
  *
  * @param size how many members there are, running or not
- * @param cutLinks pairs of members that are cut off from each other, in either direction
+ * @param cutLinks pairs of a member and one that its calls do not reach
  */
 record StoppingRule(
-    int size, List<String> running, List<String> stopping, Set<Set<String>> cutLinks) {
+    int size, List<String> running, List<String> stopping, Set<List<String>> cutLinks) {
   boolean letsStay(String member) {
     int quorum = size / 2 + 1;
-    List<String> others = running.stream().filter(other -> !other.equals(member)).toList();
+    List<String> others =
+        running.stream().filter(other -> !other.equals(member) && reaches(member, other)).toList();
     boolean quorumIsLost = 1 + others.size() < quorum;
     if (size < 3 || quorumIsLost || stopping.containsAll(others)) {
       return false;
@@ -31,6 +32,10 @@ record StoppingRule(
   }
 
   private boolean areLinked(String one, String other) {
-    return one.equals(other) || !cutLinks.contains(Set.of(one, other));
+    return reaches(one, other) && reaches(other, one);
+  }
+
+  private boolean reaches(String from, String to) {
+    return from.equals(to) || !cutLinks.contains(List.of(from, to));
   }
 }

@@ -18,6 +18,8 @@ final class StoppingRuleTest {
     "it is the second of two to go, 3, abc,   ab, '', true",
     "the others are cut apart,      3, abc,   b,  ac, true",
     "it cannot hear one of them,    3, abc,   b,  ab, true",
+    "a cut has lost the quorum,     3, bc,    b,  bc, false",
+    "two can spare nobody,          2, ab,    b,  '', false",
     "a link to a proxy is cut,      3, abc,   b,  ap, false",
     "one of five is down,           5, abcd,  b,  '', false",
     "two of five are down,          5, abc,   b,  '', true",
@@ -25,8 +27,7 @@ final class StoppingRuleTest {
   })
   void aMemberMayStayOnlyWhileTheQuorumNeedsIt(
       String why, int size, String running, String stopping, String cut, boolean stays) {
-    StoppingRule rule =
-        new StoppingRule(size, names(running), names(stopping), Set.of(Set.copyOf(names(cut))));
+    StoppingRule rule = new StoppingRule(size, names(running), names(stopping), Set.of(names(cut)));
 
     assertThat(rule.letsStay("b")).as(why).isEqualTo(stays);
   }
