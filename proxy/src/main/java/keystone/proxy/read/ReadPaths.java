@@ -23,7 +23,7 @@ final class ReadPaths {
   private static final int MAX_SHORT_ITEMS = 256;
 
   /** A node that was late behind a relay is judged without one for this long. */
-  private static final long DIRECT_NANOS = SECONDS.toNanos(5);
+  static final long DIRECT_NANOS = SECONDS.toNanos(5);
 
   private final Supplier<Routing> routing;
   private final HealthMonitor nodes;
@@ -80,6 +80,7 @@ final class ReadPaths {
   static void noteLate(Part part, long nowNanos) {
     if (part.relay != null) {
       part.share.link.directUntilNanos = nowNanos + DIRECT_NANOS;
+      part.relay.noteLateBehind(part.share.link.node, part.sentAtNanos, nowNanos);
     }
   }
 
@@ -93,7 +94,7 @@ final class ReadPaths {
       return null;
     }
     Relays.Relay relay = relays.of(link.node, routing.get().image(), choice.session(), nowNanos);
-    return relay == null || relay.node.id() == link.node.id() ? null : relay;
+    return relay == null || relay.isBypassed() || relay.node.id() == link.node.id() ? null : relay;
   }
 
   private static boolean isShort(Part part, Read request) {

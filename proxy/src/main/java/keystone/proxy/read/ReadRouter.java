@@ -202,7 +202,8 @@ public final class ReadRouter {
   private void leaveFailedRelays() {
     List<Part> stranded =
         inFlight.values().stream()
-            .filter(part -> part.relay != null && !part.relay.health.isHealthy())
+            .filter(part ->
+                part.relay != null && (!part.relay.health.isHealthy() || part.relay.isBypassed()))
             .sorted(Comparator.comparingLong(part -> part.requestId))
             .toList();
     stranded.forEach(part -> part.share.link.forgive());

@@ -60,6 +60,9 @@ final class Relays {
     private final Map<Receiver, Network.Link> ways = new LinkedHashMap<>();
     private long probes;
     private boolean probedThisTurn;
+    private @Nullable NodeInfo lateBehind;
+    private long lateBehindAtNanos;
+    private long bypassedUntilNanos = loop.nowNanos();
 
     private Relay(NodeInfo node) {
       this.node = node;
@@ -87,6 +90,22 @@ final class Relays {
           _ ->
               network.connect(
                   node.readAddress(), (from, tag, body) -> answers.receive(from, tag, body)));
+    }
+
+    /** Two nodes that fall late together behind it have it in common, though it answers probes. */
+    void noteLateBehind(NodeInfo late, long sentAtNanos, long nowNanos) {
+      if (lateBehind != null
+          && lateBehind.id() != late.id()
+          && lateBehindAtNanos - sentAtNanos > 0) {
+        bypassedUntilNanos = nowNanos + ReadPaths.DIRECT_NANOS;
+        loop.execute(onTrouble);
+      }
+      lateBehind = late;
+      lateBehindAtNanos = nowNanos;
+    }
+
+    boolean isBypassed() {
+      return loop.nowNanos() - bypassedUntilNanos < 0;
     }
 
     /** A probe travels with each turn's reads, so a relay is found late before their nodes are. */

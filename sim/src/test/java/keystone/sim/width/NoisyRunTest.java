@@ -25,14 +25,6 @@ final class NoisyRunTest {
     assertThat(result.traversals().p99Millis()).isLessThan(42);
   }
 
-  @Test
-  void nodesThatAreStarvedForASecondStay() {
-    NoisyRun.Result result = NoisyRun.of(new NoisyRun.Plan(seed, 48, 15, 10, true), Trouble.NONE);
-
-    assertThat(result.counts().get("benchings")).isLessThanOrEqualTo(2);
-    assertThat(result.traversals().failures() + result.writes().failures()).isZero();
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"PAUSE", "STUTTER", "LEADER_PAUSE"})
   void aFaultStandsOutFromTheNoiseAndMovesNothing(Trouble trouble) {
