@@ -30,6 +30,10 @@ learns only while nothing is wanted. That was not reproduced.
 Choosing between index and scan by a cold price in the planner: a page of an index may have one match or 256, so an `IN` list would have
 been taken for a wide range and scanned. Giving up by bytes fetched: a hundred large records would have been enough to scan a whole graph.
 
+The first came back in part. A tester of the fix, a model, found the top 10,000 of 1.2 million cold vertices still 2 to over 10 times slower
+with an index. Joined lookups take few more trips than a scan, but each trip waits for the slowest of many more requests. The planner now
+scans a cold segment where a low estimate of the entries, which counts only pages between other chosen ones, is dense.
+
 ## Cost
 
 An ordered limit that needs more than the allowance now scans, where some of those were quicker by lookups. A wide round may read up to

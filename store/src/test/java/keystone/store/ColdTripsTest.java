@@ -142,6 +142,14 @@ final class ColdTripsTest {
   }
 
   @Test
+  void anIndexThatNamesRowsInMostBlocksIsPassedOver() {
+    ReadSpec wide = new Case(false, List.of(IS_SMALL), AMOUNT).with(Limit.NONE);
+
+    assertThat(whole.read(wide, ReadInput.NONE, AMOUNT, true).trips)
+        .isLessThan(2 * whole.read(wide, ReadInput.NONE, AMOUNT, false).trips);
+  }
+
+  @Test
   void lookupsAndHopsTakeFewTrips() {
     ReadInput some = ColdGraph.vertices(1, 100);
     ReadInput hub = ColdGraph.vertices(0, 1);

@@ -3,6 +3,7 @@ package keystone.store.read;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import keystone.store.partition.Layer;
 import keystone.store.partition.PartitionView;
+import keystone.store.scan.SourcePlanner;
 import keystone.store.tier.Fetches;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * bound that it has. Both facts travel in the cursor. For one attempt at a read.
  */
 final class Shortcut {
-  /** A cold lookup takes as long as a scan of this much, since a scan's requests are large. */
-  private static final int SCANNED_BYTES_PER_LOOKUP = 64 << 10;
-
   /** In memory, the allowance for one cold lookup pays for testing so many packed rows. */
   private static final int ROWS_PER_LOOKUP = 4096;
 
@@ -73,7 +71,9 @@ final class Shortcut {
       sizeBytes += layer.ref().sizeBytes();
     }
     long least = context.limits.coldLookups();
-    allowance = Math.clamp(sizeBytes / SCANNED_BYTES_PER_LOOKUP, least, MOST_ALLOWANCES * least);
+    allowance =
+        Math.clamp(
+            sizeBytes / SourcePlanner.SCANNED_BYTES_PER_LOOKUP, least, MOST_ALLOWANCES * least);
     target = newTarget;
     wantedBefore = context.fetches.wantedCount();
     examinedBefore = context.examinedRows;

@@ -39,6 +39,11 @@ public final class SourcePlanner {
 
   private static final long MAX_PAGE_BYTES = 32 << 20;
 
+  /** A cold lookup takes as long as a scan of this much, since a scan's requests are large. */
+  public static final int SCANNED_BYTES_PER_LOOKUP = 64 << 10;
+
+  private static final int ALWAYS_WORTH_LOOKUPS = 2048;
+
   private static final int NO_PROPERTY = -1;
   private static final Plan NO_MATCH = new Plan(List.of(), true);
 
@@ -283,11 +288,21 @@ public final class SourcePlanner {
     int pages = source.chosenPages();
     int worthPages = Filter.seekOutliers(filters) ? allPages : allPages / SCAN_ADVANTAGE;
     if (!hasAllRows
+        || (pages > ALWAYS_WORTH_PAGES && isDenseAndCold(layer, source))
         || pages > Math.clamp(worthPages, ALWAYS_WORTH_PAGES, MAX_PAGES)
         || (pages > ALWAYS_WORTH_PAGES && source.chosenBytes() > MAX_PAGE_BYTES)) {
       return false;
     }
     return pages == 0 || sources.add(source);
+  }
+
+  /** Following its entries would fetch most of the segment too, and in many more requests. */
+  private boolean isDenseAndCold(Layer layer, Source.Entries source) {
+    return layer.segment().resident() == null
+        && layer.segment().slabs() == null
+        && !Filter.seekOutliers(filters)
+        && source.leastEntries()
+            > Math.max(ALWAYS_WORTH_LOOKUPS, layer.ref().sizeBytes() / SCANNED_BYTES_PER_LOOKUP);
   }
 
   /** Such a segment has no file for the property, and is as one whose file has no entry. */
