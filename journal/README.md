@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options that were tried
 describe the code as it was when they were written, and also keep past measurements. [The manual](../README.md#documentation) describes the
 product as it is now.
 
-[bugs/](bugs/README.md) has an entry for each bug that was found in releases 0.2.0 and 0.2.1.
+[bugs/](bugs/README.md) has an entry for each bug that was found in releases 0.2.0 to 0.3.0.
 
 ## Background
 

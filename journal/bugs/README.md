@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug of releases 0.2.0 and 0.2.1, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
+One entry for each bug of releases 0.2.0 to 0.3.0, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
 All finders were models. What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## Lost, misplaced or repeated writes
@@ -214,3 +214,54 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A moved installation did not start](moved-installation-does-not-start.md)
 - [`PROFILE` counted matches of hidden values](profile-counted-hidden-matches.md), which was never released
 - [A resumed build of a constraint skipped partitions](resumed-constraint-build-skipped-partitions.md), which was never released
+
+## Found in release 0.3.0
+
+- [A write passed a fence that concerned it](030-a1-a-write-passed-a-fence.md)
+- [Mending what had passed a fence](030-a1-mending-what-passed-a-fence.md)
+- [A backup to a bucket deleted itself, other backups, or a live graph](030-a2-backups-that-deleted-too-much.md)
+- [`mergeNodes` wiped other vertices, and lost edges and writes](030-a3-merge-nodes-lost-data.md)
+- [A commit did not own its prepare](030-a4-commit-owns-its-prepare.md)
+- [A statement in batches went on after its user lost a right](030-a5-batches-outlived-a-lost-right.md)
+- [The archive stopped while writes went on](030-a6-archive-stopped-while-writes-went-on.md)
+- [A rebuild lost more than the archive's tail](030-a7-a-rebuild-lost-more-than-the-tail.md)
+- [A restore failed, ran out of memory, took another graph, or dropped roles](030-a8-restores-that-failed-or-chose-wrongly.md)
+- [Expiry dropped a fresh, confirmed edge](030-a9-expiry-dropped-a-fresh-edge.md)
+- [A Parquet import ignored what the footer and the folders said](030-a10-parquet-footers-were-ignored.md)
+- [JSON let in half of a surrogate pair, which was stored as `?`](030-a11-json-with-half-a-character.md)
+- [A text index on a label's key went online empty](030-b1-text-index-on-a-key-was-empty.md)
+- [One transaction read two versions](030-b2-one-statement-read-two-versions.md)
+- [An unrelated schema command reordered pages](030-b3-schema-commands-reordered-pages.md)
+- [A copy that was built from the change feed differed from the graph](030-b4-copy-from-the-feed-differed.md)
+- [Transactions over HTTP had laxer rules than over Bolt](030-b5-http-transactions-had-laxer-rules.md)
+- [Graph algorithms differed from GDS, and wrote to the wrong vertex](030-b6-algorithms-differed-from-gds.md)
+- [An expiry is no delete, and conflicted with nothing](030-b7-expiry-is-no-delete.md)
+- [A change of the schema applied to what it had not checked](030-b8-a-commit-undid-a-rivals-schema.md)
+- [`SET`, fuzzy scores and APOC gave other results than Neo4j](030-b9-other-results-than-neo4j.md)
+- [Administrators were known by a role's name, and could lock themselves out](030-c1-administrators-went-by-a-roles-name.md)
+- [Rights went by a user's name, and by an old catalog](030-c2-rights-went-by-old-names-and-catalogs.md)
+- [`admin erase` said that nothing was left, while deleted data was in the bucket](030-c3-erasure-left-objects-behind.md)
+- [The audit log missed accesses, and held stored values](030-c4-audit-missed-what-rights-saw.md)
+- [A constraint told of a hidden property, and `SHOW USER` of every team](030-c5-constraints-and-teams-told-too-much.md)
+- [The change feed told of hidden data](030-c5-feed-told-of-hidden-data.md)
+- [Sorting gave away hidden keys, and checkpoints hidden vertices](030-c6-hidden-keys-order-and-checkpoints.md)
+- [Backups to a bucket were stored without the encryption that was asked for](030-c7-second-bucket-lost-its-settings.md)
+- [A token with a hugely negative expiry was accepted](030-c8-token-expiry-overflowed.md)
+- [A reader could freeze a proxy with `setPrivileges`](030-d1-administrative-commands-without-bounds.md)
+- [One statement froze or ended a proxy](030-d1-one-statement-froze-a-proxy.md)
+- [A node halted when a copy moved while the feed was reading it](030-d2-dropped-copy-still-answered.md)
+- [Ordinary reads of cold data never answered](030-d3-cold-reads-never-answered.md)
+- [With many partitions, nodes stood still and leaders fell](030-d4-stalls-and-elections-with-many-partitions.md)
+- [Nodes that returned at each other's addresses stayed unreachable](030-d5-nodes-at-each-others-addresses.md)
+- [A consumer of the feed stuck at a large write, or read the archive many times](030-d6-feed-stuck-or-reread-the-archive.md)
+- [Writes were refused for room after a restart, and beside a text index](030-d7-writes-refused-for-room.md)
+- [`admin erase` never ended on a store that answers a repeated delete with 404](030-d9-deleting-a-missing-object.md)
+- [Valid statements were refused](030-e1-valid-statements-were-refused.md)
+- [Three needless failures of commits](030-e2-needless-failures-of-commits.md)
+- [An import judged rows by the type that it had first guessed](030-e3-import-judged-rows-by-a-guess.md)
+- [Fault tests had been loosened](030-e4-loosened-fault-tests.md)
+- [The fault tests hardly changed the catalog beside writes](030-fault-tests-of-the-catalog.md)
+- [The parts of an import disagreed without noticing](030-found-parts-of-an-import-disagreed.md)
+- [A slow `take-bucket` succeeded, and left flushes suspended](030-found-slow-take-bucket-outdates-its-marker.md)
+- [The interactive shell changed text](030-found-the-shell-changed-text.md)
+- [Quotas starved their team, stalled others, and missed some work](030-quotas-starved-stalled-and-missed-work.md)
