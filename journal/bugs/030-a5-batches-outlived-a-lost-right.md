@@ -18,8 +18,12 @@ share that part and the current rights, so a right that was granted after the st
 One `Clearance` that never forgets would be simpler, but a first try may run on rights that are out of date, and a statement that began
 after a denial would then be refused for what it never returned.
 
-**Cost.** Four more small bit sets for each transaction. Not measured.
+That left a gap, which a second tester found: a denial that came before the statement's first use of a label still erased values. So a
+statement in batches now counts as having read everything.
 
-**Tests.** `ChangedRightsTest.batchesEndWithARightThatEarlierOnesUsed` holds the statement between its third and fourth batches.
+**Cost.** Any lost right to read ends such a statement, even one on a label that it would never have met.
+Four more small bit sets for each transaction. Not measured.
+
+**Tests.** `ChangedRightsTest.batchesEndWithARightThatTheyMayNeed` holds the statement between its third and fourth batches.
 `aReplayKeepsWhatAnsweredStatementsNeeded` has the replay. Both fail on 0.3.0. The second passed there at first: a plain `SET` is
 replayed only at the commit, after the check, and it takes a lock to force the replay earlier.

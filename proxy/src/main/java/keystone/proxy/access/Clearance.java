@@ -90,6 +90,9 @@ public final class Clearance {
 
   /** For the statement's next batch, which answers for all that the statement has done so far. */
   public Clearance forBatch() {
+    // A later batch may read anything, and would take what has been hidden since for absent.
+    unsettled.read.add(Target.NODE, ReadSpec.ANY_LABEL);
+    unsettled.read.add(Target.RELATIONSHIP, ReadSpec.ANY_LABEL);
     settle();
     return new Clearance(standing);
   }

@@ -119,9 +119,10 @@ final class ChangedRightsTest {
   @CsvSource({
     "READ {net} ON GRAPH * NODES Bill, true",
     "TRAVERSE ON GRAPH * NODES Bill, true",
-    "TRAVERSE ON GRAPH * NODES Secret, false"
+    "TRAVERSE ON GRAPH * NODES Secret, true",
+    "DELETE ON GRAPH * NODES Secret, false"
   })
-  void batchesEndWithARightThatEarlierOnesUsed(String denied, boolean ends) {
+  void batchesEndWithARightThatTheyMayNeed(String denied, boolean ends) {
     run("UNWIND range(1, 40) AS i CREATE (:Bill {id: i, net: 1, total: 5})");
     String text =
         "UNWIND range(1, 40) AS i CALL (i) { MATCH (b:Bill {id: i}) SET b.total = b.net * 2 }"
