@@ -10,3 +10,9 @@ both wrote and changed the catalog.
 | `verify --catalog` | Writes stay open for a second or two, while retentions, time properties, indexes, constraints and keys come and go. Others raise a cutoff and replace a role. Lookups and scans must find just the parcels that were committed |
 
 Schema commands cannot share a transaction with writes, so those are only run beside each other.
+
+With either fix taken out (the broken rules C5f and W12d), the simulator fails on seed 1. Against 0.3.0, 70 s of `verify --catalog` found the parcels that
+had been taken back, and in 7 of 3,027 traces a lookup differed from its scan. Its first version found none of the latter: it set one retention
+before each build, and the badges' constraint probably raised the fence in between. Retentions are now set all the time.
+
+Neither test keeps a write open across a staged delete.

@@ -200,6 +200,10 @@ final class Exchange {
         parameters.put("turn", reform.turn());
         autoCommit(session, ParcelStatements.of(reform));
       }
+      case Parcel.Retain retain -> {
+        parameters.put("days", retain.days());
+        autoCommit(session, ParcelStatements.RETAIN);
+      }
       case Parcel.TraceParcels trace -> {
         parameters.putAll(Map.of("from", trace.from(), "to", trace.to()));
         compare(session, ParcelStatements.SOUGHT, ParcelStatements.SCANNED);

@@ -20,21 +20,17 @@ final class ParcelStatements {
   private static final String REMOVE =
       "MATCH (:Depot# {id: $serial % 16})-[p:PARCEL#]->() WHERE p.serial + 0 = $serial DELETE p";
 
-  /** It raises the fence several times in one entry of the log. */
-  private static final String RETAIN =
-      "CALL keystone.setRetention('WRAPPED#', 'at', duration({days: 100 + $turn % 1000}))";
+  static final String RETAIN =
+      "CALL keystone.setRetention('WRAPPED#', 'at', duration({days: $days}))";
 
   private static final List<String> REFORMS =
       List.of(
-          RETAIN,
           "CREATE INDEX parcels# IF NOT EXISTS FOR ()-[p:PARCEL#]-() ON (p.serial)",
           "CALL keystone.setTimeProperty('PARCEL#', 'serial', $turn)",
           "CREATE CONSTRAINT spare# IF NOT EXISTS FOR (n:Spare#) REQUIRE n.id IS UNIQUE",
           "DROP INDEX parcels# IF EXISTS",
-          RETAIN,
           "CREATE CONSTRAINT serials# IF NOT EXISTS FOR ()-[p:PARCEL#]-() REQUIRE p.serial IS UNIQUE",
           "DROP CONSTRAINT spare# IF EXISTS",
-          RETAIN,
           "DROP CONSTRAINT serials# IF EXISTS");
 
   private ParcelStatements() {}

@@ -12,6 +12,7 @@ final class PostOffice {
   private final SplittableRandom random;
   private int serials;
   private int turns;
+  private int retentions;
 
   PostOffice(long seed) {
     random = new SplittableRandom(seed + 2);
@@ -24,6 +25,11 @@ final class PostOffice {
             ? List.of(Parcel.Way.HELD)
             : List.of(Parcel.Way.ALONE, Parcel.Way.MIXED, Parcel.Way.TAKEN_BACK);
     return new Parcel.SendParcel(serials++, sender, ways.get(random.nextInt(ways.size())));
+  }
+
+  /** Each is shorter than the last, so that its cutoff raises the fence too. */
+  synchronized Operation nextRetention() {
+    return new Parcel.Retain(10_000 - retentions++ % 9_000);
   }
 
   synchronized Operation nextReform() {

@@ -135,6 +135,7 @@ public final class Workload {
           repeat(sender / 2 % proxies.count(), () -> post.nextParcel(sender), BETWEEN_CLAIMS));
     }
     spawn(() -> repeat(0, post::nextReform, BETWEEN_REFORMS));
+    spawn(() -> repeat(0, post::nextRetention, BETWEEN_CLAIMS));
     spawn(() -> repeat(proxies.count() - 1, post::nextTrace, BETWEEN_READINGS));
   }
 

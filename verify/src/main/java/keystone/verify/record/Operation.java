@@ -16,6 +16,7 @@ import java.util.List;
   @JsonSubTypes.Type(Badge.InspectBadges.class),
   @JsonSubTypes.Type(Parcel.SendParcel.class),
   @JsonSubTypes.Type(Parcel.Reform.class),
+  @JsonSubTypes.Type(Parcel.Retain.class),
   @JsonSubTypes.Type(Parcel.TraceParcels.class),
   @JsonSubTypes.Type(Operation.Repeat.class),
   @JsonSubTypes.Type(Operation.Read.class),

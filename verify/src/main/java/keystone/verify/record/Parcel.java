@@ -26,6 +26,9 @@ public sealed interface Parcel extends Operation {
   /** Takes one step in an endless round of changes of the catalog. */
   record Reform(int turn) implements Parcel {}
 
+  /** Sets a retention, which raises the fence several times in one entry of the log. */
+  record Retain(int days) implements Parcel {}
+
   /** Finds the parcels in a range of serials twice in one transaction: by value, and by a scan. */
   record TraceParcels(int from, int to) implements Parcel {}
 }
