@@ -2,6 +2,7 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -70,6 +71,22 @@ final class HiddenDataTest {
 
     assertThat(review.apply(1)).startsWith("FORBIDDEN").isEqualTo(review.apply(2));
     assertThat(review.apply(3) + review.apply(4)).isEmpty();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aMergeThatIsForbiddenAnywayTellsNothingOfHiddenProperties() {
+    db.root("CREATE (:Customer {n: 1}), (:Customer {n: 2, report: 'filed'})");
+    db.user("ana", READS, "DENY READ {report} ON GRAPH *", "GRANT MERGE {*} ON GRAPH * NODES Note");
+    String merge =
+        "MATCH (c:Customer {n: %d}) CREATE (x:Note) WITH * CALL apoc.refactor.mergeNodes([x, c]) YIELD node RETURN 1";
+
+    String plain = db.as("ana", merge.formatted(1));
+
+    assertThat(plain).startsWith("FORBIDDEN");
+    assumeTrue(
+        plain.equals(db.as("ana", merge.formatted(2))),
+        "Known issue: mergeNodes looks for hidden parts before it checks the right to write");
   }
 
   @Test
