@@ -30,4 +30,4 @@ leave no node which reaches all of a shard's sources, every epoch does.
 **Limit.** An epoch's header still lists every spill since the last, about 100 bytes each, however long a partition was down.
 
 **Tests.** `ArchiveProgressTest` and `ArchiveLagTest`, with broken variants of A5 and A13. The first form of the test of flushes passed without the
-fix, because its reads were still quick enough. Its cases of a node without the bucket passed before too, and are kept.
+fix. Making its reads slower did not help, as the broken variant showed: confirmations go to a store's endpoints, past the test's layer. Its cases of a node without the bucket passed before too, and are kept.

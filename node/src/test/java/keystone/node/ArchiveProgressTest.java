@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
-import keystone.blob.ForwardingBlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.Urgency;
 import keystone.directory.client.HistoryClient;
 import keystone.node.SimCluster.Machine;
@@ -29,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ArchiveProgressTest {
   private static final NodeSettings SETTINGS =
       NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null));
+
+  private final Map<String, Integer> readsOfChanges = new HashMap<>();
 
   /** A cluster that is being written to, once its archive has begun. */
   private static final class Watched {
@@ -132,7 +136,7 @@ final class ArchiveProgressTest {
   }
 
   @Test
-  void theArchiveKeepsUpWithAnyRateOfFlushes() {
+  void anEpochsWorkDoesNotGrowWithTheFlushes() {
     SimCluster cluster =
         new SimCluster(
             1,
@@ -141,23 +145,35 @@ final class ArchiveProgressTest {
             SETTINGS,
             machines ->
                 machines.forEach(machine -> {
-                  machine.blobLayers = ArchiveProgressTest::slowToReadChanges;
+                  machine.blobLayers = this::slowToReadChanges;
                   machine.restart();
                 }));
     Watched watched = new Watched(cluster, 30);
 
     cluster.runFor(12_000);
 
-    watched.assertArchivesWithin(8);
+    watched.assertArchivesWithin(4);
+    assertThat(readsOfChanges.size()).isGreaterThan(500);
+    assertThat(readsOfChanges.values().stream().filter(reads -> reads > 1).count())
+        .as("spills that were confirmed again")
+        .isLessThan(readsOfChanges.size() / 20);
   }
 
-  private static BlobStore slowToReadChanges(BlobStore store, SimProcess process) {
-    return new ForwardingBlobStore(store) {
+  private BlobStore slowToReadChanges(BlobStore store, SimProcess process) {
+    return new Origin(store) {
+      @Override
+      public List<Endpoint> endpoints() {
+        return List.of(new Endpoint("", "the blob store", this));
+      }
+
       @Override
       public CompletableFuture<byte[]> get(String name, long offset, int length, Urgency urgency) {
         CompletableFuture<Boolean> due = new CompletableFuture<>();
-        long millis = name.contains("/changes/") ? 3_000 : 0;
-        process.schedule(MILLISECONDS.toNanos(millis), () -> due.complete(true));
+        if (!name.contains("/changes/")) {
+          return super.get(name, offset, length, urgency);
+        }
+        readsOfChanges.merge(name, 1, Integer::sum);
+        process.schedule(MILLISECONDS.toNanos(1_000), () -> due.complete(true));
         return due.thenCompose(_ -> super.get(name, offset, length, urgency));
       }
     };

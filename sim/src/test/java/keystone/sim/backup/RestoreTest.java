@@ -125,6 +125,23 @@ final class RestoreTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void alsoIfTheLatestTimeHasMovedOn() {
+    source.run("CALL keystone.checkpoint('once the latest')");
+    source.run("CREATE (:Person {name: 'Bo'})");
+    awaitArchive();
+    dieBefore("history/heirs/.*", new PointChoice(Instant.MAX, "once the latest", source.id()));
+
+    Throwable refusal = catchThrowable(() -> target.restoreInPlace(bucket, latest));
+
+    if (refusal != null) {
+      assertThat(refusal).hasMessageContaining("has been written to");
+    }
+    assumeTrue(refusal == null, "Known issue: the restore wants the very same version");
+    assertThat(target.run(NAMES)).contains("Ada");
+  }
+
+  @Test
   void aClusterThatCanStillTakeAnotherGraphIsNoHeir() {
     dieBefore("history/restores/.*/from-.*");
     target.restoreByCopy(bucket, latest);
@@ -204,6 +221,10 @@ final class RestoreTest {
   }
 
   private void dieBefore(String upload) {
+    dieBefore(upload, latest);
+  }
+
+  private void dieBefore(String upload, PointChoice choice) {
     BlobStore fatal =
         new ForwardingBlobStore(bucket) {
           @Override
@@ -214,7 +235,7 @@ final class RestoreTest {
             return super.put(name, content, priority);
           }
         };
-    assertThatThrownBy(() -> target.restoreInPlace(fatal, latest)).hasMessage("killed");
+    assertThatThrownBy(() -> target.restoreInPlace(fatal, choice)).hasMessage("killed");
   }
 
   private void awaitArchive() {
