@@ -247,6 +247,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Sorting gave away hidden keys, and checkpoints hidden vertices](030-c6-hidden-keys-order-and-checkpoints.md)
 - [Backups to a bucket were stored without the encryption that was asked for](030-c7-second-bucket-lost-its-settings.md)
 - [A token with a hugely negative expiry was accepted](030-c8-token-expiry-overflowed.md)
+- [Which fixes others have tried to break](030-checks-of-the-fixes.md)
 - [A reader could freeze a proxy with `setPrivileges`](030-d1-administrative-commands-without-bounds.md)
 - [One statement froze or ended a proxy](030-d1-one-statement-froze-a-proxy.md)
 - [A node halted when a copy moved while the feed was reading it](030-d2-dropped-copy-still-answered.md)
