@@ -7,7 +7,7 @@
 | A transaction changed a key and moved an edge. A copy by keys kept the old edge and lacked the new | An end was archived in one state, the opposite of the one that a copy has at that place | Both states are archived. A new edge names its ends as before, any other event as after |
 | A selector missed the update that gave a vertex its key | It tested only the keys before | It tests both sides, of ends and of edges' keys too |
 | After a new key constraint, earlier vertices had the key, and the same vertices as ends did not | The first went by today's catalog, the second by that of the archiving | A capture carries its commit's key constraints, for both. So a drop no longer takes keys from earlier events either |
-| A vertex lost a denied label, and the copy never got its edges | Nothing told of them | Its event has `revealed`, and a copy reads them |
+| A vertex lost a denied label, and the copy never got its edges | Nothing told of them | [They have events](030-b4-edges-that-come-into-sight.md) |
 | An import's event lacked second labels and unlabelled vertices | It listed the fence's identifying labels | It adds their second labels as of the commit, and `unlabelled` |
 | A cutoff of 1700000000.25 was told as 1700000001 | The event had two cutoffs for six kinds of time | It has all six |
 | An edge that was renewed after its expiry came as an update, under `DIFF` without its properties. A purged one had an empty `before`. A late edge started at a vertex that never was | Rows were shown without the cutoffs of their commit | Rule D8: headers carry cutoffs, and an expired row counts as absent |
@@ -15,14 +15,10 @@
 
 **What lost.** None of these was built.
 
-- Events for the edges of a vertex that comes into sight. Rights are today's, so every change of a label would have to archive all of the vertex's
-  edges, with their far ends' labels at that version. Those are in other partitions, which may have flushed past it. Having the writer read them
-  misses rivals' new edges, and no supernode could be relabelled. Having the proxy read today's graph makes one cursor give different events.
-  So a consumer that ignores `revealed`, as Neo4j's would, still lacks those edges.
 - Today's keys for ends, which needs the whole rows of both ends for each edge.
 - Keeping every move of a cutoff in the catalog, which goes to every process at each move.
 
-**Most of it works before `admin finalize`,** since the new fields follow those that 0.3.0 reads. The order of expiries goes by the epoch's level, not
+**Most of it works before `admin finalize`,** but for [leaving expired edges' events out](030-found-feed-moved-in-an-upgrade.md), since the new fields follow those that 0.3.0 reads. The order of expiries goes by the epoch's level, not
 the proxy's: a consumer that moved from an old proxy to a new one within a version would otherwise skip an expiry. On real processes, 25,005 events
 that were written under 0.3.0, the new build, a rollback and the new level read the same at each later step.
 

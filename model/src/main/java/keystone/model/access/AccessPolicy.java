@@ -34,6 +34,16 @@ public record AccessPolicy(
         roles, new Role(name, List.of(), List.of()), Comparator.comparing(Role::name));
   }
 
+  /** Whether gaining or losing a label can change who may find a vertex. */
+  public boolean sightGoesBy(String label) {
+    return roles.stream()
+        .flatMap(role -> Stream.concat(role.granted().stream(), role.denied().stream()))
+        .anyMatch(each ->
+            label.equals(each.name())
+                && each.target() == Privilege.Target.NODE
+                && each.action().includes(Action.TRAVERSE));
+  }
+
   /** The provider of that name, or null. */
   public @Nullable IdentityProvider provider(String name) {
     return providers.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);

@@ -9,6 +9,7 @@ import keystone.node.bucket.BucketWatch;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ImageDelta;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
@@ -38,6 +39,13 @@ record Coordinator(
   /** This and the rest block the calling fiber. */
   void log(HistoryCommand command) {
     Fiber.await(directory.apply(command));
+  }
+
+  /** The same turn at a new version. */
+  Coordinator later() {
+    HistoryReply next = Fiber.await(directory.lookWithRouting(image.version()));
+    return new Coordinator(
+        next, image.with(ImageDelta.decode(next.delta())), directory, uploads, bucket);
   }
 
   /** B7. */

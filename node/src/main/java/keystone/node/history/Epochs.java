@@ -1,6 +1,7 @@
 package keystone.node.history;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import keystone.blob.Urgency;
@@ -25,6 +26,7 @@ import keystone.wire.history.HistoryState;
  */
 final class Epochs {
   private final Shards shards;
+  private final EndPoll poll;
 
   /** A turn may have begun just before the last epoch was logged. */
   private long leastFrontier;
@@ -34,6 +36,7 @@ final class Epochs {
 
   Epochs(NodeCalls calls) {
     shards = new Shards(calls);
+    poll = new EndPoll(calls);
   }
 
   /** Archives all from the frontier to the turn's version. */
@@ -44,7 +47,9 @@ final class Epochs {
     if (after < leastFrontier) {
       return;
     }
-    List<ChangeFileRef> files = shards.archive(now, image, image.placements(), after);
+    List<ChangeFileRef> files =
+        new ArrayList<>(shards.archive(now, image, image.placements(), after));
+    files.addAll(new FarEnds(turn, shards, poll, files).answer());
     Catalog changed = image.catalog().version() > after ? image.catalog() : null;
     Epoch epoch =
         new Epoch(

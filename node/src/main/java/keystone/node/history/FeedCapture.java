@@ -26,6 +26,7 @@ final class FeedCapture {
   private final HistoryLayout layout;
   private final EndProperties ends;
   private final LocalReads reads;
+  private final RelabelledVertex.Spare spare = new RelabelledVertex.Spare();
   private final List<Output> outputs = new ArrayList<>();
   private final List<String> uploaded = new ArrayList<>();
   private long heldBytes;
@@ -44,7 +45,7 @@ final class FeedCapture {
       this.after = after;
       this.chunk = chunk;
       files = new ArrayList<>(chunk.spills());
-      capture = new PartitionCapture(data, node.replicas().count(), ends, reads, this::add);
+      capture = new PartitionCapture(data, node.replicas().count(), ends, reads, spare, this::add);
     }
 
     void add(FeedRecord record) {

@@ -33,7 +33,10 @@ record HistoryUploads(Loop loop, BlobStore blobs) {
   ChangeFileRef put(HistoryLayout layout, ChangeFile file, long after, long through) {
     ByteBuffer bytes = file.encode();
     int sizeBytes = bytes.remaining();
-    return file.ref(
-        put(nonce -> layout.changes(after, through, nonce), bytes), sizeBytes, after, through);
+    LongFunction<String> names =
+        file.asksForEnds()
+            ? nonce -> layout.changesThatAsk(after, through, nonce)
+            : nonce -> layout.changes(after, through, nonce);
+    return file.ref(put(names, bytes), sizeBytes, after, through);
   }
 }

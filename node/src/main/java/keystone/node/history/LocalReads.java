@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import keystone.directory.client.NodeAgent;
 import keystone.model.ErrorCode;
@@ -17,6 +18,7 @@ import keystone.runtime.Fiber;
 import keystone.store.partition.Partition;
 import keystone.store.read.PartitionReader;
 import keystone.store.read.ReadTask;
+import keystone.wire.directory.Decisions;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
@@ -31,8 +33,10 @@ final class LocalReads {
   private static final int ROWS_A_TURN = 256;
 
   private final PartitionReader reader;
-  private final Map<TransactionId, Long> verdicts;
+  private final @Nullable Decisions decisions;
   private final ArrayDeque<Running> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> sequels = new ArrayDeque<>();
+  private Map<TransactionId, Long> verdicts;
   private int rowsThisTurn;
 
   /** A read, and what is done with its answer. It is never told of an end that it did not reach. */
@@ -46,9 +50,21 @@ final class LocalReads {
 
   private record Running(Request request, ReadCursor cursor, ReadTask task) {}
 
+  /** Takes the commit version of every transaction that is pending here and has committed. */
   LocalReads(PartitionReader reader, Map<TransactionId, Long> verdicts) {
+    this(reader, verdicts, null);
+  }
+
+  /** Judges the pending transactions as it meets them (R4). */
+  LocalReads(PartitionReader reader, Decisions decisions) {
+    this(reader, Map.of(), decisions);
+  }
+
+  private LocalReads(
+      PartitionReader reader, Map<TransactionId, Long> verdicts, @Nullable Decisions decisions) {
     this.reader = reader;
     this.verdicts = verdicts;
+    this.decisions = decisions;
   }
 
   /** A read whose copy is flushed past its version is dropped. Any other refusal throws. */
@@ -57,8 +73,23 @@ final class LocalReads {
     awaitAllBut(MAX_WAITING);
   }
 
+  /** Takes work that starts reads, from the answer of another. */
+  void follow(Runnable sequel) {
+    sequels.add(sequel);
+  }
+
+  /** Call it outside any answer. */
+  void runSequels() {
+    while (!sequels.isEmpty()) {
+      sequels.remove().run();
+    }
+  }
+
   void finish() {
-    awaitAllBut(0);
+    do {
+      runSequels();
+      awaitAllBut(0);
+    } while (!sequels.isEmpty());
   }
 
   /** Counts work, and lets the node's writes go on between stretches of it. */
@@ -105,6 +136,9 @@ final class LocalReads {
                 "the change feed cannot read a row of partition " + read.request.data.id());
       };
     }
+    if (lacksACommit(reply)) {
+      return begin(read.request, read.cursor);
+    }
     read.request.onRows.accept(reply.rows());
     ReadCursor next = reply.next();
     if (next != null) {
@@ -112,6 +146,22 @@ final class LocalReads {
     }
     read.request.onEnd.run();
     return null;
+  }
+
+  /** It adds the verdicts that the read must be given. */
+  private boolean lacksACommit(ReadReply reply) {
+    Map<TransactionId, Long> found = new TreeMap<>();
+    for (TransactionId id : reply.pending()) {
+      if (decisions != null && decisions.commitVersion(id) != 0) {
+        found.put(id, decisions.commitVersion(id));
+      }
+    }
+    if (found.isEmpty()) {
+      return false;
+    }
+    found.putAll(verdicts);
+    verdicts = found;
+    return true;
   }
 
   private Running begin(Request request, ReadCursor cursor) {

@@ -12,6 +12,7 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.history.ChangesReply;
 import keystone.wire.history.ReadChanges;
+import keystone.wire.history.ReadEnds;
 import keystone.wire.history.RebuiltCopy;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.StorageTags;
@@ -23,16 +24,22 @@ final class NodeCalls {
   private final Calls<ChangesReply> reads;
   private final Calls<ShardOrder.Reply> orders;
   private final Calls<RebuiltCopy.Reply> copies;
+  private final Calls<ReadEnds.Reply> ends;
 
   NodeCalls(Loop loop, Network network) {
     this.network = network;
     reads = new Calls<>(loop);
     orders = new Calls<>(loop);
     copies = new Calls<>(loop);
+    ends = new Calls<>(loop);
   }
 
   CompletableFuture<ChangesReply> read(Address node, LongFunction<ReadChanges> request) {
     return reads.start(node.toString(), (id, _) -> link(node).send(request.apply(id)));
+  }
+
+  CompletableFuture<ReadEnds.Reply> readEnds(Address node, LongFunction<ReadEnds> request) {
+    return ends.start(node.toString(), (id, _) -> link(node).send(request.apply(id)));
   }
 
   CompletableFuture<ShardOrder.Reply> order(Address node, LongFunction<ShardOrder> order) {
@@ -48,23 +55,36 @@ final class NodeCalls {
   }
 
   private void receive(Peer from, int tag, ByteReader body) {
-    if (tag == StorageTags.CHANGES_REPLY) {
-      ChangesReply reply = ChangesReply.read(body);
-      if (reply.working()) {
-        reads.extend(reply.id());
-      } else {
-        reads.answer(reply.id(), reply);
+    switch (tag) {
+      case StorageTags.CHANGES_REPLY -> {
+        ChangesReply reply = ChangesReply.read(body);
+        if (reply.working()) {
+          reads.extend(reply.id());
+        } else {
+          reads.answer(reply.id(), reply);
+        }
       }
-    } else if (tag == StorageTags.REBUILT_COPY_REPLY) {
-      RebuiltCopy.Reply reply = RebuiltCopy.Reply.read(body);
-      copies.answer(reply.id(), reply);
-    } else if (tag == StorageTags.SHARD_REPLY) {
-      ShardOrder.Reply reply = ShardOrder.Reply.read(body);
-      if (reply.status() == ShardOrder.Status.WORKING) {
-        orders.extend(reply.id());
-      } else {
-        orders.answer(reply.id(), reply);
+      case StorageTags.ENDS_REPLY -> {
+        ReadEnds.Reply reply = ReadEnds.Reply.read(body);
+        if (reply.working()) {
+          ends.extend(reply.id());
+        } else {
+          ends.answer(reply.id(), reply);
+        }
       }
+      case StorageTags.REBUILT_COPY_REPLY -> {
+        RebuiltCopy.Reply reply = RebuiltCopy.Reply.read(body);
+        copies.answer(reply.id(), reply);
+      }
+      case StorageTags.SHARD_REPLY -> {
+        ShardOrder.Reply reply = ShardOrder.Reply.read(body);
+        if (reply.status() == ShardOrder.Status.WORKING) {
+          orders.extend(reply.id());
+        } else {
+          orders.answer(reply.id(), reply);
+        }
+      }
+      default -> {}
     }
   }
 }

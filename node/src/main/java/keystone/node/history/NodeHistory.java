@@ -23,6 +23,7 @@ import keystone.wire.directory.ImageDelta;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
 import keystone.wire.history.ReadChanges;
+import keystone.wire.history.ReadEnds;
 import keystone.wire.history.ShardOrder;
 
 /**
@@ -40,6 +41,7 @@ public final class NodeHistory {
   private final HistoryUploads uploads;
   private final NodeCalls calls;
   private final ChangeReads reads;
+  private final EndReads ends;
   private final Epochs epochs;
   private final CheckpointSchedule schedule;
   private final Duty looking;
@@ -87,6 +89,7 @@ public final class NodeHistory {
     uploads = new HistoryUploads(loop, blobs);
     calls = new NodeCalls(loop, network);
     reads = new ChangeReads(node, agent, uploads, bucket);
+    ends = new EndReads(node);
     epochs = new Epochs(calls);
     schedule = new CheckpointSchedule(node.settings().history());
     looking = new Duty(loop);
@@ -101,6 +104,10 @@ public final class NodeHistory {
 
   public void answer(Peer from, ReadChanges request) {
     reads.answer(from, request);
+  }
+
+  public void answer(Peer from, ReadEnds request) {
+    ends.answer(from, request);
   }
 
   /** An order is repeated until it is answered, and waits for any earlier one for its shard. */

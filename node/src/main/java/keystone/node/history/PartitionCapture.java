@@ -48,8 +48,10 @@ final class PartitionCapture {
   private final int partitionCount;
   private final EndProperties ends;
   private final LocalReads reads;
+  private final RelabelledVertex.Spare spare;
   private final Consumer<FeedRecord> sink;
   private final Map<VertexId, Change> earlierInVersion = new HashMap<>();
+  private final List<TransactionChanges> earlierCommits = new ArrayList<>();
   private long version;
   private int unfinishedReads;
 
@@ -63,11 +65,13 @@ final class PartitionCapture {
       int partitionCount,
       EndProperties ends,
       LocalReads reads,
+      RelabelledVertex.Spare spare,
       Consumer<FeedRecord> sink) {
     this.data = data;
     this.partitionCount = partitionCount;
     this.ends = ends;
     this.reads = reads;
+    this.spare = spare;
     this.sink = sink;
   }
 
@@ -85,42 +89,69 @@ final class PartitionCapture {
     if (transaction.version() != version) {
       version = transaction.version();
       earlierInVersion.clear();
+      earlierCommits.clear();
     }
     sink.accept(new FeedRecord(transaction.key(Kind.ORIGIN, 0), data.id(), transaction.origin()));
-    captureVertices(transaction);
-    captureEdges(transaction);
-    captureEnds(transaction);
+    CommitSchema schema =
+        Objects.requireNonNullElse(CommitSchema.in(transaction.origin()), CommitSchema.NONE);
+    EndProperties told = ends.with(schema);
+    captureVertices(
+        new RelabelledVertex.Commit(
+            transaction, schema, told, partitionCount, spare, new BitSet(0), sink));
+    captureEdges(transaction, !schema.marks().isEmpty());
+    captureEnds(transaction, told);
+    earlierCommits.add(transaction);
     transaction
         .rows()
         .forEach((vertex, change) ->
             earlierInVersion.merge(vertex, change, TransactionChanges::combine));
   }
 
-  private void captureVertices(TransactionChanges transaction) {
+  private void captureVertices(RelabelledVertex.Commit commit) {
+    TransactionChanges transaction = commit.changes();
     List<VertexId> vertices = List.copyOf(transaction.rows().keySet());
+    var own = commit.halvesOfRelabelled(List.of(transaction));
+    var earlier = commit.halvesOfRelabelled(earlierCommits);
     readVertices(
         vertices,
-        WHOLE_VERTICES,
+        new ReadSpec.Fetch(List.of(), WHOLE_VERTICES),
         PartitionCapture::wholeRow,
         (position, before) -> {
           VertexId vertex = vertices.get(position);
           PropertyMap after = TransactionChanges.apply(transaction.rows().get(vertex), before);
-          if (!Objects.equals(before, after)) {
-            Kind kind =
-                before == null
-                    ? Kind.VERTEX_CREATED
-                    : after == null ? Kind.VERTEX_DELETED : Kind.VERTEX_UPDATED;
+          long order = (long) data.id() << Integer.SIZE | position;
+          if (before != null && after != null && commit.relabels(vertex)) {
+            RelabelledVertex relabelled =
+                new RelabelledVertex(commit, vertex, order, before, after);
+            reads.follow(() -> {
+              ReadSpec edges =
+                  relabelled.begin(
+                      own.getOrDefault(vertex, List.of()), earlier.getOrDefault(vertex, List.of()));
+              if (edges != null) {
+                readBefore(
+                    transaction.version(),
+                    edges,
+                    List.of(vertex),
+                    relabelled::takeEdges,
+                    relabelled::finish);
+              }
+            });
+          } else if (!Objects.equals(before, after)) {
             sink.accept(
                 FeedRecord.of(
-                    transaction.key(kind, (long) data.id() << Integer.SIZE | position),
+                    transaction.key(Kind.ofVertex(before != null, after != null), order),
                     data.id(),
-                    new FeedRecord.Vertex(vertex, before, after)::write));
+                    new FeedRecord.Vertex(vertex, before, after, FeedRecord.Relabelling.NONE)
+                        ::write));
           }
         });
   }
 
-  /** An edge's rows come from its outgoing half. */
-  private void captureEdges(TransactionChanges transaction) {
+  /**
+   * An edge's rows come from its outgoing half. Rows that stay the same matter only if an end may
+   * have been relabelled.
+   */
+  private void captureEdges(TransactionChanges transaction, boolean relabels) {
     Map<List<Object>, List<Change.EdgeChange>> storedByList = new LinkedHashMap<>();
     for (Change.EdgeChange half : transaction.halves()) {
       if (half.direction() != Direction.OUT) {
@@ -142,31 +173,32 @@ final class PartitionCapture {
         // An edge that has expired since its transaction read it may have been purged already. It
         // then has no earlier state, which is also how a reader shows one that is still stored
         // (D8).
-        readEdges(some, (position, before) -> addEdge(transaction, some.get(position), before));
+        readEdges(
+            some,
+            (position, before) -> {
+              if (relabels || !Objects.equals(before, some.get(position).row())) {
+                addEdge(transaction, some.get(position), before);
+              }
+            });
       }
     }
   }
 
   /** Each half tells its own vertex's labels and keys, on both sides of the transaction. */
-  private void captureEnds(TransactionChanges transaction) {
-    CommitSchema schema = CommitSchema.in(transaction.origin());
-    EndProperties told = schema == null ? ends : ends.with(schema);
+  private void captureEnds(TransactionChanges transaction, EndProperties told) {
     List<Change.EdgeChange> halves =
         transaction.halves().stream()
             .filter(half -> told.labels().contains(half.vertex().label()))
             .toList();
     readVertices(
         halves.stream().map(Change::vertex).toList(),
-        new Projection(false, false, told.tokens(), false, false),
+        told.fetch(),
         (rows, row) -> told.among(at -> rows.property(at).get(row)),
         (position, before) -> {
           Change.EdgeChange half = halves.get(position);
           PropertyMap after =
               TransactionChanges.apply(transaction.rows().get(half.vertex()), before);
-          FeedRecord.End end =
-              new FeedRecord.End(
-                  told.in(before == null ? after : before),
-                  told.in(after == null ? before : after));
+          FeedRecord.End end = told.across(before, after);
           if (!end.equals(FeedRecord.End.BARE)) {
             addEdgePart(
                 transaction,
@@ -187,15 +219,13 @@ final class PartitionCapture {
 
   private void addEdge(
       TransactionChanges transaction, Change.EdgeChange half, @Nullable PropertyMap before) {
-    PropertyMap after = half.row();
-    if (!Objects.equals(before, after)) {
-      addEdgePart(
-          transaction,
-          half,
-          EdgePart.ROWS,
-          new FeedRecord.Edge(half.edgeId(), half.type(), half.vertex(), half.far(), before, after)
-              ::write);
-    }
+    addEdgePart(
+        transaction,
+        half,
+        EdgePart.ROWS,
+        new FeedRecord.Edge(
+                half.edgeId(), half.type(), half.vertex(), half.far(), before, half.row())
+            ::write);
   }
 
   private void addEdgePart(
@@ -214,7 +244,7 @@ final class PartitionCapture {
   /** Gives each row as the current transaction found it. */
   private void readVertices(
       List<VertexId> vertices,
-      Projection projection,
+      ReadSpec fetch,
       BiFunction<Rows, Integer, PropertyMap> rowOf,
       RowUse use) {
     for (int from = 0; from < vertices.size(); from += ROWS_A_READ) {
@@ -223,13 +253,14 @@ final class PartitionCapture {
       List<@Nullable Change> earlier = new ArrayList<>(some.size());
       some.forEach(vertex -> earlier.add(earlierInVersion.get(vertex)));
       read(
-          new ReadSpec.Fetch(List.of(), projection),
+          fetch,
           some,
           some.size(),
           (rows, row) -> rows.input(row),
           rowOf,
           (position, row) ->
               use.accept(first + position, TransactionChanges.apply(earlier.get(position), row)));
+      reads.runSequels();
     }
   }
 
@@ -272,22 +303,32 @@ final class PartitionCapture {
       RowUse use) {
     BitSet missing = new BitSet();
     missing.set(0, count);
+    readBefore(
+        version,
+        spec,
+        vertices,
+        rows -> {
+          for (int row = 0; row < rows.size(); row++) {
+            int position = positionOf.applyAsInt(rows, row);
+            missing.clear(position);
+            use.accept(position, rowOf.apply(rows, row));
+          }
+        },
+        () -> missing.stream().forEach(position -> use.accept(position, null)));
+  }
+
+  private void readBefore(
+      long commit, ReadSpec spec, List<VertexId> vertices, Consumer<Rows> onRows, Runnable onEnd) {
     unfinishedReads++;
     reads.start(
         new LocalReads.Request(
             data,
-            version - 1,
+            commit - 1,
             spec,
             VertexColumn.of(vertices.toArray(VertexId[]::new)),
-            rows -> {
-              for (int row = 0; row < rows.size(); row++) {
-                int position = positionOf.applyAsInt(rows, row);
-                missing.clear(position);
-                use.accept(position, rowOf.apply(rows, row));
-              }
-            },
+            onRows,
             () -> {
-              missing.stream().forEach(position -> use.accept(position, null));
+              onEnd.run();
               unfinishedReads--;
             }));
   }

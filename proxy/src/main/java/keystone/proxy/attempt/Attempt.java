@@ -197,7 +197,7 @@ public final class Attempt implements Graph {
   public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
     return Origin.addTo(
         Committer.byPartition(changes, snapshot().partitionCount(), lifeline),
-        snapshot().catalog(),
+        snapshot().catalog().withNamesOf(catalog),
         caller.author(),
         inputs.startMillis(),
         services.loop(),

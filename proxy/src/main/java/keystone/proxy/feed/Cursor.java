@@ -88,16 +88,20 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
   }
 
   /**
-   * The cursor just after the next event. Only events that the user may see are counted, or gaps
-   * would tell of the others.
+   * The cursor at a later place, whose transaction it counts. Only those with events that the user
+   * may see should be counted, or gaps would tell of the others.
    */
-  Cursor past(FeedKey event, boolean sealed) {
-    if (event.version() != key.version()) {
-      return new Cursor(clusterId, ownerEpoch, event, 0, 1, sealed);
+  Cursor at(FeedKey next) {
+    if (next.version() != key.version()) {
+      return new Cursor(clusterId, ownerEpoch, next, 0, 0, isSealed);
     }
-    return event.transaction().equals(key.transaction())
-        ? new Cursor(clusterId, ownerEpoch, event, rank, seq + 1, sealed)
-        : new Cursor(clusterId, ownerEpoch, event, rank + 1, 1, sealed);
+    return next.transaction().equals(key.transaction())
+        ? new Cursor(clusterId, ownerEpoch, next, rank, seq, isSealed)
+        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0, isSealed);
+  }
+
+  Cursor pastEvent(boolean sealed) {
+    return new Cursor(clusterId, ownerEpoch, key, rank, seq + 1, sealed);
   }
 
   long txId() {

@@ -87,8 +87,12 @@ public final class FeedEvents {
   private Optional<ChangeEvent> next() {
     for (FeedRecord record = records.next(); record != null; record = records.next()) {
       ChangeEvent.Subject subject = take(record);
+      if (records.isOfFirstLevel() && cursor.key().isBefore(record.key())) {
+        // Release 0.3.0 counts the transactions without events too (D11).
+        cursor = cursor.at(record.key());
+      }
       if (subject != null) {
-        cursor = cursor.past(record.key(), records.sealsCursors());
+        cursor = cursor.at(record.key()).pastEvent(!records.isOfFirstLevel());
         TransactionId id = record.key().transaction();
         return Optional.of(
             new ChangeEvent(
@@ -118,14 +122,14 @@ public final class FeedEvents {
         yield imported != null && cursor.key().isBefore(key) ? subjects().of(imported) : null;
       }
       case VERTEX_CREATED, VERTEX_UPDATED, VERTEX_DELETED ->
-          subjects().of(FeedRecord.Vertex.read(body), requireNonNull(origin));
+          subjects().of(key.kind(), FeedRecord.Vertex.read(body), requireNonNull(origin));
       case EDGE_CREATED, EDGE_UPDATED, EDGE_DELETED -> takeEdgePart(key, body);
       case EXPIRY -> {
         origin = null;
         metadata = Map.of();
         yield subjects().of(Expiry.read(body));
       }
-      case END -> null;
+      case END, FAR_END -> null;
     };
   }
 
@@ -146,7 +150,8 @@ public final class FeedEvents {
                 rows,
                 ends.getOrDefault(start, FeedRecord.End.BARE),
                 ends.getOrDefault(end, FeedRecord.End.BARE),
-                records.expiryAt(key, rows.type())),
+                records.expiryAt(key, rows.type()),
+                records.isOfFirstLevel()),
             requireNonNull(origin));
   }
 

@@ -69,9 +69,9 @@ final class FeedRecords implements AutoCloseable {
     return cutoffs.at(isTold ? key.version() : key.version() - 1, type);
   }
 
-  /** Whether every proxy that can be asked for the latest record opens a sealed cursor. */
-  boolean sealsCursors() {
-    return Level.SECOND.isIn(level);
+  /** Whether a proxy of release 0.3.0, which opens no sealed cursor, may read the latest record. */
+  boolean isOfFirstLevel() {
+    return !Level.SECOND.isIn(level);
   }
 
   @Override
@@ -95,7 +95,7 @@ final class FeedRecords implements AutoCloseable {
   private void open(Epoch epoch) {
     through = epoch.through();
     level = epoch.level();
-    if (start.key().version() > after && sealsCursors() && !start.isSealed()) {
+    if (start.key().version() > after && !isOfFirstLevel() && !start.isSealed()) {
       throw Cursor.unknown();
     }
     merge =

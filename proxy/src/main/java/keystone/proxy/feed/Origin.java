@@ -17,12 +17,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.model.DatabaseName;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
@@ -56,7 +58,8 @@ public record Origin(
   /**
    * Has each share that users can see ask for its events, if the feed is on.
    *
-   * @param catalog that of the snapshot, whose fence version the commit names
+   * @param catalog that of the snapshot, whose fence version the commit names, with every name that
+   *     the shares use
    * @param fences those of an import, and otherwise none
    */
   public static SortedMap<Integer, List<Change>> addTo(
@@ -69,16 +72,29 @@ public record Origin(
     if (!catalog.feed().isOn()) {
       return shares;
     }
+    List<Integer> marks =
+        loop.level().has(Level.SECOND) ? marksIn(shares.values(), catalog) : List.of();
+    // The far ends of a relabelled vertex's edges may have any labels (D9).
+    IntStream labels =
+        marks.isEmpty()
+            ? shares.values().stream()
+                .flatMap(List::stream)
+                .mapToInt(change -> change.vertex().label())
+            : catalog.keys().stream().mapToInt(Catalog.Key::label);
     byte[] fields =
         new Origin(
                 catalog.feed().mode(),
                 author,
                 startMillis,
                 loop.epochMillis(),
-                keysOf(shares.values(), catalog),
+                keysOf(labels, catalog),
                 fences.isEmpty() ? null : scopeOf(fences))
             .encode(loop.level());
-    byte[] origin = CommitSchema.of(catalog, shares.values()).appendTo(fields);
+    byte[] origin =
+        (marks.isEmpty()
+                ? CommitSchema.of(catalog, shares.values())
+                : CommitSchema.relabelling(catalog, marks))
+            .appendTo(fields);
     SortedMap<Integer, List<Change>> captured = new TreeMap<>(shares);
     captured.replaceAll((_, share) -> {
       if (share.stream().allMatch(Origin::isInternal)) {
@@ -166,11 +182,22 @@ public record Origin(
         && !(change instanceof Change.AttachSegment);
   }
 
-  private static Map<Integer, Integer> keysOf(Collection<List<Change>> shares, Catalog catalog) {
+  private static List<Integer> marksIn(Collection<List<Change>> shares, Catalog catalog) {
+    return shares.stream()
+        .flatMap(List::stream)
+        .flatMapToInt(change ->
+            change instanceof Change.PatchVertex row && !isInternal(change)
+                ? IntStream.range(0, row.patch().size()).map(row.patch()::keyAt)
+                : IntStream.empty())
+        .filter(property -> LabelMarks.isMark(catalog.properties().name(property)))
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  private static Map<Integer, Integer> keysOf(IntStream labels, Catalog catalog) {
     Map<Integer, Integer> keys = new TreeMap<>();
-    for (List<Change> share : shares) {
-      share.forEach(change -> keys.computeIfAbsent(change.vertex().label(), catalog::keyProperty));
-    }
+    labels.forEach(label -> keys.computeIfAbsent(label, catalog::keyProperty));
     keys.values().removeIf(property -> property == Catalog.UNKNOWN);
     return keys;
   }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows changes by name, as far as a user's rights allow (D6). To that user, a vertex that comes
- * into sight is created, and one that leaves it is deleted, with no event for its edges. Each
- * method returns null for a change of which nothing shows.
+ * into sight is created, and one that leaves it is deleted, and so are its edges. Each method
+ * returns null for a change of which nothing shows.
  *
  * @param catalog has every name that the changes use
  * @param schema that of the changes' transaction
@@ -37,46 +37,69 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
    * The records of one edge's event.
    *
    * @param expiry its type's at that place in the feed
+   * @param ofFirstLevel whether its epoch is, so that a proxy of release 0.3.0 may read it too
    */
   record EdgeParts(
       FeedKey.Kind kind,
       FeedRecord.Edge rows,
       FeedRecord.End start,
       FeedRecord.End end,
-      @Nullable Expiry expiry) {}
+      @Nullable Expiry expiry,
+      boolean ofFirstLevel) {}
 
-  ChangeEvent.@Nullable Subject of(FeedRecord.Vertex vertex, Origin origin) {
+  /** What shows of an element on each side of its transaction. */
+  private record Sides(@Nullable State before, @Nullable State after) {
+    Sides only(boolean showsBefore, boolean showsAfter) {
+      return new Sides(showsBefore ? before : null, showsAfter ? after : null);
+    }
+
+    boolean areSame() {
+      return isSame(before, after);
+    }
+  }
+
+  ChangeEvent.@Nullable Subject of(FeedKey.Kind kind, FeedRecord.Vertex vertex, Origin origin) {
     State before = stateOf(vertex.id(), vertex.before(), origin);
     State after = stateOf(vertex.id(), vertex.after(), origin);
-    return isSame(before, after)
+    if (isSame(before, after)) {
+      return null;
+    }
+    FeedKey.Kind seen = FeedKey.Kind.ofVertex(before != null, after != null);
+    if (vertex.relabelling() == FeedRecord.Relabelling.WITHOUT_EDGES
+        && seen != FeedKey.Kind.VERTEX_UPDATED) {
+      throw Cursor.refusal(
+          "is from before a privilege by which this user's sight goes by a label, and the archive lacks the edges of a vertex that gained or lost that label then");
+    }
+    return vertex.relabelling() != FeedRecord.Relabelling.NONE && seen != kind
         ? null
         : new ChangeEvent.OfNode(
             before == null
                 ? node(vertex.id(), requireNonNull(after), null, origin)
                 : node(vertex.id(), before, after, origin),
             before,
-            after,
-            before == null && vertex.before() != null);
+            after);
   }
 
   ChangeEvent.@Nullable Subject of(EdgeParts parts, Origin origin) {
     FeedRecord.Edge edge = parts.rows;
-    ChangeEvent.Node start = end(edge.start(), parts.start, parts.kind, origin);
-    ChangeEvent.Node end = end(edge.end(), parts.end, parts.kind, origin);
-    if (start == null || end == null || !visibility.showsEdges(edge.type())) {
-      return null;
-    }
-    State before = stateOf(edge.type(), edge.before(), parts.expiry);
-    State after = stateOf(edge.type(), edge.after(), parts.expiry);
-    return isSame(before, after)
+    Sides start = sidesOf(edge.start(), parts.start, origin);
+    Sides end = sidesOf(edge.end(), parts.end, origin);
+    Sides sides =
+        sidesOf(
+            parts,
+            start.before != null && end.before != null,
+            start.after != null && end.after != null);
+    State before = sides.before;
+    State after = sides.after;
+    return sides.areSame() || !visibility.showsEdges(edge.type())
         ? null
         : new ChangeEvent.OfRelationship(
             ElementIds.ofEdge(edge.id()),
             catalog.types().name(edge.type()),
             keysOf(true, edge.type(), requireNonNull(before != null ? before : after)),
             after == null ? List.of() : keysOf(true, edge.type(), after),
-            start,
-            end,
+            end(edge.start(), start, parts.kind, origin),
+            end(edge.end(), end, parts.kind, origin),
             before,
             after);
   }
@@ -133,19 +156,41 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
   }
 
   /**
-   * Names an end as a copy has it when the edge's event comes, which for a new edge is before the
-   * vertex's update. Null unless it shows on both sides of the transaction.
+   * An edge shows on a side if both its ends do, and it has not expired (D8). An epoch of the first
+   * level has events at just the places where release 0.3.0 gives them (D11).
    */
-  private ChangeEvent.@Nullable Node end(
-      VertexId vertex, FeedRecord.End end, FeedKey.Kind kind, Origin origin) {
-    State before = stateOf(vertex, end.before(), origin);
-    State after = stateOf(vertex, end.after(), origin);
-    if (before == null || after == null) {
-      return null;
+  private Sides sidesOf(EdgeParts parts, boolean endsShowBefore, boolean endsShowAfter) {
+    FeedRecord.Edge edge = parts.rows;
+    Sides stored =
+        new Sides(stateOf(edge.type(), edge.before()), stateOf(edge.type(), edge.after()));
+    Sides shown = stored.only(endsShowBefore, endsShowAfter);
+    Sides live =
+        shown.only(isLive(edge.before(), parts.expiry), isLive(edge.after(), parts.expiry));
+    if (!parts.ofFirstLevel) {
+      return live;
     }
-    return kind == FeedKey.Kind.EDGE_CREATED
-        ? node(vertex, before, after, origin)
-        : node(vertex, after, before, origin);
+    boolean isGiven =
+        !stored.areSame()
+            && (parts.kind == FeedKey.Kind.EDGE_DELETED ? endsShowBefore : endsShowAfter);
+    return (live.areSame() ? shown : live).only(isGiven, isGiven);
+  }
+
+  private static boolean isLive(@Nullable PropertyMap row, @Nullable Expiry expiry) {
+    return row != null && (expiry == null || !expiry.hasExpired(row.get(expiry.property())));
+  }
+
+  private Sides sidesOf(VertexId vertex, FeedRecord.End end, Origin origin) {
+    return new Sides(stateOf(vertex, end.before(), origin), stateOf(vertex, end.after(), origin));
+  }
+
+  /**
+   * Names an end as a copy has it when the edge's event comes, which for a new edge is before the
+   * vertex's update.
+   */
+  private ChangeEvent.Node end(VertexId vertex, Sides end, FeedKey.Kind kind, Origin origin) {
+    return end.after == null || (end.before != null && kind == FeedKey.Kind.EDGE_CREATED)
+        ? node(vertex, requireNonNull(end.before), end.after, origin)
+        : node(vertex, end.after, end.before, origin);
   }
 
   private ChangeEvent.Node node(
@@ -203,9 +248,8 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
     return new State(LabelMarks.labelsOf(vertex.label(), row, catalog), properties);
   }
 
-  /** An edge that has expired does not exist (D8). */
-  private @Nullable State stateOf(int type, @Nullable PropertyMap row, @Nullable Expiry expiry) {
-    return row == null || (expiry != null && expiry.hasExpired(row.get(expiry.property())))
+  private @Nullable State stateOf(int type, @Nullable PropertyMap row) {
+    return row == null
         ? null
         : new State(List.of(), properties(row, property -> visibility.showsEdges(type, property)));
   }

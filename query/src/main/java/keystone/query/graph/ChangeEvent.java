@@ -67,12 +67,8 @@ public record ChangeEvent(
     @Nullable State after();
   }
 
-  /**
-   * A change of a vertex.
-   *
-   * @param revealed it has come into the user's sight, with edges that have no events
-   */
-  public record OfNode(Node node, @Nullable State before, @Nullable State after, boolean revealed)
+  /** A change of a vertex. */
+  public record OfNode(Node node, @Nullable State before, @Nullable State after)
       implements OfElement {
     @Override
     public String elementId() {

@@ -17,12 +17,7 @@ final class EventMaps {
     Map<String, @Nullable Object> map = new LinkedHashMap<>();
     map.put("eventType", typeOf(event.subject()));
     switch (event.subject()) {
-      case ChangeEvent.OfNode change -> {
-        map.putAll(of(change.node()));
-        if (change.revealed()) {
-          map.put("revealed", true);
-        }
-      }
+      case ChangeEvent.OfNode change -> map.putAll(of(change.node()));
       case ChangeEvent.OfRelationship change -> {
         map.put("elementId", change.elementId());
         map.put("type", change.type());

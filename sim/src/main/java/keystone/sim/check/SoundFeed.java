@@ -74,6 +74,7 @@ final class SoundFeed {
           throw new AssertionError("the change feed gave " + row + " in place of " + transaction);
         }
         requireNumbered(previous, row);
+        requireEnds(row, left);
         previous = row;
       }
       if (!left.isEmpty() && transaction.getFirst().version <= stretch.through) {
@@ -83,6 +84,24 @@ final class SoundFeed {
     if (found.hasNext()) {
       throw new AssertionError("nothing committed " + found.next());
     }
+  }
+
+  /** A new vertex precedes its edges, and a deleted one follows them. */
+  private static void requireEnds(FeedFollower.Row row, Set<Object> later) {
+    for (Object each : later) {
+      Map<?, ?> other = (Map<?, ?>) each;
+      if (isEndOf(row.event(), other, "c") || isEndOf(other, row.event(), "d")) {
+        throw new AssertionError("the change feed gave " + row + " before " + other);
+      }
+    }
+  }
+
+  private static boolean isEndOf(Map<?, ?> edge, Map<?, ?> vertex, String operation) {
+    return operation.equals(vertex.get("operation"))
+        && Stream.of("start", "end")
+            .anyMatch(name ->
+                edge.get(name) instanceof Map<?, ?> end
+                    && Objects.equals(end.get("elementId"), vertex.get("elementId")));
   }
 
   private static void requireNumbered(FeedFollower.@Nullable Row previous, FeedFollower.Row row) {

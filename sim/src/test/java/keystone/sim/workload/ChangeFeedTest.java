@@ -229,6 +229,24 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void eventsFromBeforeAnUpgradeKeepThePlacesThatTheLastReleaseGivesThem() {
+    CalmCluster old = CalmCluster.beforeUpgrade(2, SETTINGS);
+    old.run(0, "CREATE (b:B)-[:E {at: 1}]->(b)");
+    old.run(0, "CALL keystone.expireBefore('E', 'at', 1)");
+    old.run(0, ALTER + "'FULL'");
+    String query =
+        "CALL db.cdc.query('%s') YIELD seq, event RETURN seq, event.eventType"
+            .formatted(old.run(0, "CALL db.cdc.current()").replaceAll("[\\[\\]]", ""));
+    OpenTransaction delete = OpenTransaction.after(old, "MATCH (b:B) DETACH DELETE b");
+    old.run(0, "CALL keystone.expireBefore('E', 'at', 2)");
+    assertThat(delete.commit()).isEqualTo("ok");
+
+    assertThat(old.run(0, query)).isEqualTo("[0, r][1, n]");
+    old.finalizeUpgrade();
+    assertThat(old.run(0, query)).isEqualTo("[0, r][1, n]");
+  }
+
+  @Test
   void aSmallQuotaGetsPastAnothersLargeWriteAndLargeRow() {
     CalmCluster roomy =
         new CalmCluster(1, NodeSettings.withMemory(64 << 20).with(SETTINGS.history()));
@@ -455,7 +473,7 @@ final class ChangeFeedTest {
             events(
                 "[]",
                 "event.operation, coalesce(event.state.after, event.state.before).properties, metadata.executingUser"))
-        .isEqualTo("[c, {at=2}, root][d, {x=1, y=[1, 2]}, root]");
+        .isEqualTo("[c, {at=2}, root][d, {at=2}, root][d, {x=1, y=[1, 2]}, root]");
     assertThat(events("[]", "event")).doesNotContain("v:1:1", "id=1");
     assertThat(
             events("[{select: 'e', changesTo: ['secret']}, {select: 'n', key: {id: 1}}]", "event"))

@@ -229,7 +229,7 @@ final class FeedCopiesTest {
       for (Map<?, ?> event : isImport ? events.subList(0, 1) : events) {
         try {
           copy.apply(event, isDiff, graph);
-          copy.dropEdgesWithoutEnds(!reader.user.equals(root));
+
         } catch (AssertionError e) {
           throw new AssertionError(
               "%s got %s among %s".formatted(reader.user.user(), event, events), e);

@@ -47,7 +47,7 @@ final class StrictCopy {
                   element.names.contains("Loaded")
                       && list(event, "labels").containsAll(element.names));
       case "expiry" -> elements.values().removeIf(element -> hasExpired(element, event));
-      case "n" -> applyToVertex(event, isDiff, graph);
+      case "n" -> applyToVertex(event, isDiff);
       default ->
           change(
               requireNonNull(event.get("elementId")),
@@ -57,21 +57,14 @@ final class StrictCopy {
     }
   }
 
-  private void applyToVertex(Map<?, ?> event, boolean isDiff, Map<Object, Element> graph) {
+  private void applyToVertex(Map<?, ?> event, boolean isDiff) {
     Object id =
         "c".equals(event.get("operation")) ? requireNonNull(event.get("elementId")) : find(event);
     metInTransaction.add(id);
     change(id, List.of(), event, isDiff);
-    if (event.containsKey("revealed")) {
-      // A far end that comes into sight later in the transaction has the edge read then.
-      readAgain(graph, edge -> edge.ends.contains(id) && elements.keySet().containsAll(edge.ends));
-    }
-  }
-
-  /** Only a vertex that has left the reader's sight may leave edges behind. */
-  void dropEdgesWithoutEnds(boolean mayHaveAny) {
-    boolean hadAny = elements.values().removeIf(edge -> !elements.keySet().containsAll(edge.ends));
-    assertThat(hadAny && !mayHaveAny).as("an edge has lost an end").isFalse();
+    assertThat(elements.values())
+        .as("edges have their ends")
+        .allMatch(edge -> elements.keySet().containsAll(edge.ends));
   }
 
   private Object find(Map<?, ?> vertex) {

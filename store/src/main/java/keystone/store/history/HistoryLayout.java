@@ -21,6 +21,7 @@ import keystone.wire.history.Epoch;
  * history/checkpoints/CLUSTER/FIELDS  a {@link Description}
  * history/epochs/CLUSTER/FIELDS.SIZE  an {@link Epoch}
  * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
+ * H/CLUSTER/changes/FIELDS.asks       one that asks for far ends (D10)
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
  * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
  * history/restores/CLUSTER/from-SOURCE-VERSION  one byte, during a restore's last steps
@@ -39,6 +40,7 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   private static final String REMOVALS = NOTICES + "removal-";
   private static final int CHANGE_FOLDERS = 16;
+  private static final String ASKS = ".asks";
   private static final Pattern FIELDS =
       Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z.]+");
 
@@ -101,6 +103,14 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   public String changes(long after, long through, long nonce) {
     return changeFolder(Math.floorMod(nonce, CHANGE_FOLDERS)) + fields(after, through, 0, nonce);
+  }
+
+  public String changesThatAsk(long after, long through, long nonce) {
+    return changes(after, through, nonce) + ASKS;
+  }
+
+  public static boolean asksForEnds(String changes) {
+    return changes.endsWith(ASKS);
   }
 
   public static String heir(long heir, long source) {

@@ -17,6 +17,7 @@ import org.neo4j.driver.types.Relationship;
 /** A copy of the graph that is made from the change feed's events alone. */
 final class FeedCopy {
   private final Map<String, Element> elements = new HashMap<>();
+  private final Map<String, Set<String>> edges = new HashMap<>();
 
   /** The feed says only that these labels and types were imported, so they are not compared. */
   private final Set<String> imported = new HashSet<>();
@@ -44,9 +45,27 @@ final class FeedCopy {
             : !before.equals(held) && isCompared(before)) {
           return Optional.of(event + " follows " + held);
         }
+        if (!keepsEnds(id, held, after)) {
+          return Optional.of(event + " leaves an edge without an end");
+        }
       }
     }
     return Optional.empty();
+  }
+
+  private boolean keepsEnds(String id, @Nullable Element held, @Nullable Element after) {
+    if (held != null) {
+      held.ends.forEach(end -> edgesAt(end).remove(id));
+    }
+    if (after == null) {
+      return edgesAt(id).stream().map(elements::get).noneMatch(this::isCompared);
+    }
+    after.ends.forEach(end -> edgesAt(end).add(id));
+    return !imported.isEmpty() || hasExpired(after) || elements.keySet().containsAll(after.ends);
+  }
+
+  private Set<String> edgesAt(String vertex) {
+    return edges.computeIfAbsent(vertex, _ -> new HashSet<>());
   }
 
   /** Takes all of the graph's vertices and edges, and returns the first difference. */

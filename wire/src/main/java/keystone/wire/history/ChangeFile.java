@@ -79,12 +79,19 @@ public final class ChangeFile {
   /** Takes them encoded, from the partition that made them. */
   public void addFeedRecords(int partition, byte[] encoded) {
     for (ByteReader in = new ByteReader(encoded); in.remaining() > 0; ) {
-      FeedRecord record = FeedRecord.read(in);
-      records.add(record);
-      recordBytes += record.heldBytes();
+      add(FeedRecord.read(in));
       partitions.set(partition);
-      partitions.set(record.partition());
     }
+  }
+
+  public void add(FeedRecord record) {
+    records.add(record);
+    recordBytes += record.heldBytes();
+    partitions.set(record.partition());
+  }
+
+  public boolean asksForEnds() {
+    return records.stream().anyMatch(record -> record.key().kind() == FeedKey.Kind.FAR_END);
   }
 
   public boolean isEmpty() {
@@ -163,6 +170,18 @@ public final class ChangeFile {
         Part part = readPart(section.partition, section.contents);
         if (ref.covers(part.version)) {
           sink.accept(part);
+        }
+      }
+    }
+  }
+
+  /** Checks the whole object, and decodes the feed records within the reference's versions. */
+  public static void readRecords(ChangeFileRef ref, byte[] object, Consumer<FeedRecord> sink) {
+    for (Section section : sections(ref.name(), object)) {
+      while (section.isFeed && section.contents.remaining() > 0) {
+        FeedRecord record = FeedRecord.read(section.contents);
+        if (ref.covers(record.key().version())) {
+          sink.accept(record);
         }
       }
     }

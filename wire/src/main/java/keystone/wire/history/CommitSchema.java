@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys the constraints that events list among their keys, beside a label's own
  * @param propertyCount how many names of properties there were, and so which second labels
+ * @param marks the label marks that it wrote on existing vertices (D9). None at format level 1
+ * @param decidingMarks those of them whose labels a privilege to traverse named
  */
-public record CommitSchema(List<Key> keys, int propertyCount) {
+public record CommitSchema(
+    List<Key> keys, int propertyCount, List<Integer> marks, List<Integer> decidingMarks) {
+  public static final CommitSchema NONE = new CommitSchema(List.of(), 0, List.of(), List.of());
+
   private static final int MARKER = 1;
 
   /** A key constraint. */
@@ -58,7 +63,22 @@ public record CommitSchema(List<Key> keys, int propertyCount) {
             .filter(each -> each.isReady() && each.type().kind() == ConstraintType.Kind.KEY)
             .map(each -> new Key(each.type().onEdges(), each.label(), each.properties()))
             .toList(),
-        catalog.properties().names().size());
+        catalog.properties().names().size(),
+        List.of(),
+        List.of());
+  }
+
+  /** That for changes that write these marks, and so may bring any element into sight. */
+  public static CommitSchema relabelling(Catalog catalog, List<Integer> marks) {
+    CommitSchema whole = of(catalog);
+    return new CommitSchema(
+        whole.keys,
+        whole.propertyCount,
+        marks,
+        marks.stream()
+            .filter(mark ->
+                catalog.access().sightGoesBy(LabelMarks.labelOf(catalog.properties().name(mark))))
+            .toList());
   }
 
   /** It leaves out the keys that no element of these changes can have. */
@@ -83,14 +103,21 @@ public record CommitSchema(List<Key> keys, int propertyCount) {
             key.onEdges
                 ? types.contains(key.labelOrType)
                 : labels.stream().anyMatch(label -> key.mayBind(label, catalog));
-    return new CommitSchema(whole.keys.stream().filter(isUsed).toList(), whole.propertyCount);
+    return new CommitSchema(
+        whole.keys.stream().filter(isUsed).toList(), whole.propertyCount, List.of(), List.of());
   }
 
   /** Null for an origin of release 0.3.0. */
   public static @Nullable CommitSchema in(byte[] origin) {
     int offset = offsetIn(origin);
     ByteReader in = new ByteReader(origin, offset, origin.length - offset);
-    return in.remaining() == 0 ? null : new CommitSchema(in.readList(Key::read), in.readVarInt());
+    return in.remaining() == 0
+        ? null
+        : new CommitSchema(
+            in.readList(Key::read),
+            in.readVarInt(),
+            in.readList(ByteReader::readVarInt),
+            in.readList(ByteReader::readVarInt));
   }
 
   /** The proxy's fields. */
@@ -98,11 +125,23 @@ public record CommitSchema(List<Key> keys, int propertyCount) {
     return Arrays.copyOf(origin, offsetIn(origin));
   }
 
+  /** The properties of the keys of vertices. */
+  public int[] keyProperties() {
+    return keys.stream()
+        .filter(key -> !key.onEdges)
+        .flatMap(key -> key.properties.stream())
+        .mapToInt(token -> token)
+        .distinct()
+        .toArray();
+  }
+
   public byte[] appendTo(byte[] fields) {
     ByteWriter out = new ByteWriter();
     out.writeRaw(fields, 0, fields.length);
     out.writeList(keys, Key::write);
     out.writeVarInt(propertyCount);
+    out.writeList(marks, (mark, to) -> to.writeVarInt(mark));
+    out.writeList(decidingMarks, (mark, to) -> to.writeVarInt(mark));
     out.writeInt(fields.length);
     out.writeByte(MARKER);
     return out.toArray();

@@ -1,6 +1,7 @@
 package keystone.wire.history;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -11,6 +12,8 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +52,24 @@ public record EndProperties(int[] tokens, Set<Integer> labels) {
   private EndProperties with(CommitSchema.Key key) {
     Set<Integer> more = new TreeSet<>(labels);
     more.add(key.labelOrType());
+    return new EndProperties(tokens, more)
+        .withTokens(key.properties().stream().mapToInt(token -> token));
+  }
+
+  public EndProperties withTokens(IntStream more) {
     return new EndProperties(
-        IntStream.concat(Arrays.stream(tokens), key.properties().stream().mapToInt(token -> token))
-            .distinct()
-            .sorted()
-            .toArray(),
-        more);
+        IntStream.concat(Arrays.stream(tokens), more).distinct().sorted().toArray(), labels);
+  }
+
+  /** Takes a vertex's rows on each side of a transaction, or null where it does not exist. */
+  public FeedRecord.End across(@Nullable PropertyMap before, @Nullable PropertyMap after) {
+    return new FeedRecord.End(
+        in(before == null ? after : before), in(after == null ? before : after));
+  }
+
+  /** The read whose columns {@link #among} takes. */
+  public ReadSpec fetch() {
+    return new ReadSpec.Fetch(List.of(), new Projection(false, false, tokens, false, false));
   }
 
   /** Those that are set, given the value for each position of {@link #tokens}. */
@@ -67,7 +82,7 @@ public record EndProperties(int[] tokens, Set<Integer> labels) {
   }
 
   /** Those that a row has, if there is one. */
-  public PropertyMap in(@Nullable PropertyMap row) {
+  private PropertyMap in(@Nullable PropertyMap row) {
     return row == null ? PropertyMap.EMPTY : among(at -> row.get(tokens[at]));
   }
 

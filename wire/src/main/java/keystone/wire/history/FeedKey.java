@@ -28,7 +28,13 @@ public record FeedKey(long version, TransactionId transaction, Kind kind, long o
     EDGE_DELETED,
     VERTEX_DELETED,
     EXPIRY,
-    END
+    END,
+    /** No part of an event: a {@link FarEnd}. */
+    FAR_END;
+
+    public static Kind ofVertex(boolean existed, boolean exists) {
+      return !existed ? VERTEX_CREATED : exists ? VERTEX_UPDATED : VERTEX_DELETED;
+    }
   }
 
   /** Follows everything of a version. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What one partition knows of an event (D2). It is stored as its fields in order.
  *
  * @param partition that of the vertex, or of the edge's start, which decides the event's shard
- * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, or an {@link End}
+ * @param body a transaction's origin, a {@link Vertex}, an {@link Edge}, an {@link End}, or a
+ *     {@link FarEnd}
  */
 public record FeedRecord(FeedKey key, int partition, byte[] body) {
   private static final int OVERHEAD_BYTES = 160;
@@ -38,23 +39,46 @@ public record FeedRecord(FeedKey key, int partition, byte[] body) {
     }
   }
 
-  /** A vertex's row on each side of a transaction, or null where it does not exist. */
-  public record Vertex(VertexId id, @Nullable PropertyMap before, @Nullable PropertyMap after) {
+  /**
+   * Whether a transaction wrote a vertex's labels, and what the archive has of its other edges
+   * (D9). The ordinals are stored.
+   */
+  public enum Relabelling {
+    NONE,
+    WITH_EDGES,
+    WITHOUT_EDGES
+  }
+
+  /**
+   * A vertex's row on each side of a transaction, or null where it does not exist.
+   *
+   * @param relabelling stored only if there is one. The record then comes under each of a vertex's
+   *     three kinds, since its reader's rights decide which it is
+   */
+  public record Vertex(
+      VertexId id,
+      @Nullable PropertyMap before,
+      @Nullable PropertyMap after,
+      Relabelling relabelling) {
     public static Vertex read(ByteReader in) {
       return new Vertex(
           VertexId.read(in),
           in.readOptional(PropertyMap::read),
-          in.readOptional(PropertyMap::read));
+          in.readOptional(PropertyMap::read),
+          in.remaining() == 0 ? Relabelling.NONE : in.readEnum(Relabelling.values()));
     }
 
     public void write(ByteWriter out) {
       id.write(out);
       out.writeOptional(before, PropertyMap::write);
       out.writeOptional(after, PropertyMap::write);
+      if (relabelling != Relabelling.NONE) {
+        out.writeEnum(relabelling);
+      }
     }
   }
 
-  /** The same for an edge. */
+  /** An edge's row on each side of a transaction, or null where it does not exist. */
   public record Edge(
       long id,
       int type,

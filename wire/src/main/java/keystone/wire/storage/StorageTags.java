@@ -41,6 +41,8 @@ public final class StorageTags {
   public static final int CHANGES_REPLY = 121;
   public static final int SHARD_ORDER = 122;
   public static final int SHARD_REPLY = 123;
+  public static final int READ_ENDS = 118;
+  public static final int ENDS_REPLY = 119;
 
   // To and from locators.
   public static final int LOCATE = 88;

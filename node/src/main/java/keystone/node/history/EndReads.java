@@ -1,0 +1,67 @@
+package keystone.node.history;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.column.VertexColumn;
+import keystone.node.replica.NodeParts;
+import keystone.wire.Peer;
+import keystone.wire.history.ReadEnds;
+
+/** Answers {@link ReadEnds} from a node's copies (D10). Call it on the node's loop only. */
+final class EndReads {
+  private final NodeParts node;
+  private final Map<Long, Duty> running = new HashMap<>();
+
+  EndReads(NodeParts node) {
+    this.node = node;
+  }
+
+  void answer(Peer from, ReadEnds request) {
+    running.values().removeIf(duty -> !duty.isRunning());
+    if (running.containsKey(request.id())) {
+      from.send(new ReadEnds.Reply(request.id(), true, Map.of()));
+      return;
+    }
+    running
+        .computeIfAbsent(request.id(), _ -> new Duty(node.loop()))
+        .startIfIdle(() -> {
+          Map<VertexId, PropertyMap> found = new LinkedHashMap<>();
+          try {
+            LocalReads reads = new LocalReads(node.store().newReader(), request.decisions());
+            request.shares().stream()
+                .filter(share -> serves(request, share))
+                .forEach(share -> reads.start(fetch(request, share, found)));
+            reads.finish();
+          } finally {
+            from.send(new ReadEnds.Reply(request.id(), false, found));
+          }
+        });
+  }
+
+  /** R2. */
+  private boolean serves(ReadEnds request, ReadEnds.Share share) {
+    return request.process() == node.replicas().process()
+        && share.partition() < node.replicas().count()
+        && node.replicas().get(share.partition()).served(share.serial()) != null;
+  }
+
+  private LocalReads.Request fetch(
+      ReadEnds request, ReadEnds.Share share, Map<VertexId, PropertyMap> found) {
+    return new LocalReads.Request(
+        node.replicas().get(share.partition()).heldCopy().data(),
+        request.version(),
+        request.ends().fetch(),
+        VertexColumn.of(share.vertices().toArray(VertexId[]::new)),
+        rows ->
+            IntStream.range(0, rows.size())
+                .forEach(row ->
+                    found.put(
+                        share.vertices().get(rows.input(row)),
+                        request.ends().among(at -> rows.property(at).get(row)))),
+        () -> share.vertices().forEach(vertex -> found.putIfAbsent(vertex, PropertyMap.EMPTY)));
+  }
+}
