@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What followers of the change feed read is exactly what committed, in order, with the rows that a
- * plain model has before and after each transaction (D1 to D5, D7, D8).
+ * plain model has before and after each transaction (D1 to D5, D7, D8, D11).
  */
 final class SoundFeed {
   private final Catalog catalog;
@@ -133,6 +133,10 @@ final class SoundFeed {
     elements.forEach((key, change) -> {
       PropertyMap earlier = cutoffs.unlessExpired(before.get(key), change, any.version());
       PropertyMap later = cutoffs.unlessExpired(rows.get(key), change, any.version());
+      if (earlier == null && later == null && cutoffs.isOfFirstLevel(any.version())) {
+        earlier = before.get(key);
+        later = rows.get(key);
+      }
       if (!Objects.equals(state(change, earlier), state(change, later))) {
         all.add(
             new Expected(

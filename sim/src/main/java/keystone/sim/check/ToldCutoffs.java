@@ -42,6 +42,10 @@ final class ToldCutoffs {
         : row;
   }
 
+  boolean isOfFirstLevel(long version) {
+    return loggedByEnd.ceilingEntry(version) != null;
+  }
+
   private @Nullable Expiry at(long version, int type) {
     Map.Entry<Long, Epoch> early = loggedByEnd.ceilingEntry(version);
     return early != null
