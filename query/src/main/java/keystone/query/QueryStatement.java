@@ -144,7 +144,7 @@ final class QueryStatement implements PreparedStatement {
         execution.setConstant(i, parameters.get(plan.parameters().get(i)));
       }
       Batch start = new Batch(1, plan.pipeline().slotCount());
-      plan.pipeline().run(execution, start, new ResultWriter(execution, plan.columns(), sink));
+      plan.pipeline().run(execution, start, new ResultWriter(execution, plan, sink));
       return new Summary(
           execution.complete(),
           null,

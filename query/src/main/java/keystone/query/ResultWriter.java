@@ -19,6 +19,7 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.graph.Footprint;
+import keystone.query.plan.Plan;
 import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
@@ -37,11 +38,16 @@ final class ResultWriter implements Sink {
 
   private final Execution execution;
   private final List<Evaluator> evaluators;
+  private final List<Evaluator> ranks;
   private final RowSink sink;
 
-  ResultWriter(Execution execution, List<Evaluator> evaluators, RowSink sink) {
+  private final @Nullable Object[] lastRanks;
+
+  ResultWriter(Execution execution, Plan plan, RowSink sink) {
     this.execution = execution;
-    this.evaluators = evaluators;
+    this.evaluators = plan.columns();
+    this.ranks = plan.ranks();
+    this.lastRanks = new Object[ranks.size()];
     this.sink = sink;
   }
 
@@ -59,6 +65,7 @@ final class ResultWriter implements Sink {
   private void write(Batch batch) {
     hold((long) Long.BYTES * batch.size() * evaluators.size());
     Column[] columns = Evaluator.evaluateAll(evaluators, batch, execution);
+    Column[] rankColumns = Evaluator.evaluateAll(ranks, batch, execution);
     Set<VertexId> vertices = new LinkedHashSet<>();
     boolean[] hasElements = new boolean[columns.length];
     for (int i = 0; i < columns.length; i++) {
@@ -75,9 +82,23 @@ final class ResultWriter implements Sink {
         for (int i = 0; i < columns.length; i++) {
           values[i] = hasElements[i] ? completed(columns[i].value(row)) : columns[i].value(row);
         }
-        sink.row(values);
+        if (tiesWithLast(rankColumns, row)) {
+          sink.tiedRow(values);
+        } else {
+          sink.row(values);
+        }
       }
     }
+  }
+
+  private boolean tiesWithLast(Column[] rankColumns, int row) {
+    boolean ties = true;
+    for (int i = 0; i < rankColumns.length; i++) {
+      Object rank = rankColumns[i].value(row);
+      ties &= rank != null && rank.equals(lastRanks[i]);
+      lastRanks[i] = rank;
+    }
+    return ties;
   }
 
   /** Collects the vertices within a value, and returns whether it holds any graph element. */

@@ -1,8 +1,6 @@
 package keystone.proxy.transaction;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If they all come out the same at a later snapshot, the client would have sent the same
  * statements had it begun there, so the transaction may commit from there. The rows themselves are
- * compared, in order, not a digest. A transaction that has returned too many is not replayed.
+ * compared, not a digest. A transaction that has returned too many is not replayed.
  */
 final class History {
   static final long MAX_ROW_BYTES = 256 << 10;
@@ -127,31 +125,20 @@ final class History {
   private void replaySteps(Attempt attempt) {
     int edits = 0;
     for (Step step : steps) {
-      Iterator<@Nullable Object[]> seen = step.rows().iterator();
+      ReplayedRows rows = new ReplayedRows(step.rows(), step.isCutShort());
       attempt.inputs().drawFrom(step.draws());
       calls.seek(step.callsFrom(), step.callsTo());
       Summary summary;
       try {
         summary =
             attempt.replay(
-                step.statement(),
-                step.parameters(),
-                step.startMillis(),
-                step.catalog(),
-                row -> {
-                  Replays.requireSame(
-                      seen.hasNext()
-                          && ReturnedValues.same(Arrays.asList(seen.next()), Arrays.asList(row)));
-                  if (step.isCutShort() && !seen.hasNext()) {
-                    throw new Transaction.NoMoreRowsWanted();
-                  }
-                });
+                step.statement(), step.parameters(), step.startMillis(), step.catalog(), rows);
       } catch (Transaction.NoMoreRowsWanted _) {
         summary = Summary.EMPTY;
       } catch (KeystoneException e) {
         throw isAboutTheData(e.code()) ? Replays.diverged() : e;
       }
-      Replays.requireSame(!seen.hasNext() && summary.counters().equals(step.counters()));
+      Replays.requireSame(rows.areAllGiven() && summary.counters().equals(step.counters()));
       Replays.requireSame(targetsAfter(edits, attempt).equals(step.targets()));
       edits += step.targets().size();
       Replays.requireSame(calls.position().equals(step.callsTo()));

@@ -1,9 +1,9 @@
 package keystone.proxy.transaction;
 
-import java.util.Iterator;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
@@ -13,30 +13,26 @@ import org.jspecify.annotations.Nullable;
 final class ReturnedValues {
   private ReturnedValues() {}
 
-  static boolean same(@Nullable Object one, @Nullable Object other) {
-    return switch (one) {
-      case List<?> a when other instanceof List<?> b -> sameItems(a, b);
-      case Map<?, ?> a when other instanceof Map<?, ?> b ->
-          a.keySet().equals(b.keySet())
-              && a.keySet().stream().allMatch(key -> same(a.get(key), b.get(key)));
-      case ResultNode a when other instanceof ResultNode b ->
-          a.elementId().equals(b.elementId())
-              && a.labels().equals(b.labels())
-              && same(a.properties(), b.properties());
-      case ResultRelationship a when other instanceof ResultRelationship b ->
-          identity(a).equals(identity(b)) && same(a.properties(), b.properties());
-      case ResultPath a when other instanceof ResultPath b ->
-          same(a.nodes(), b.nodes()) && same(a.relationships(), b.relationships());
-      case null, default -> Objects.deepEquals(one, other);
+  /** Something that is equal for two values exactly if they look the same. */
+  static @Nullable Object key(@Nullable Object value) {
+    return switch (value) {
+      case byte[] bytes -> ByteBuffer.wrap(bytes);
+      case List<?> list -> list.stream().<@Nullable Object>map(ReturnedValues::key).toList();
+      case Map<?, ?> map -> {
+        Map<Object, @Nullable Object> keys = new HashMap<>();
+        map.forEach((name, entry) -> keys.put(name, key(entry)));
+        yield keys;
+      }
+      case ResultNode node ->
+          key(List.of(ResultNode.class, node.elementId(), node.labels(), node.properties()));
+      case ResultRelationship edge ->
+          key(List.of(ResultRelationship.class, identity(edge), edge.properties()));
+      case ResultPath path -> key(List.of(ResultPath.class, path.nodes(), path.relationships()));
+      case null, default -> value;
     };
   }
 
   private static List<String> identity(ResultRelationship edge) {
     return List.of(edge.elementId(), edge.type(), edge.startElementId(), edge.endElementId());
-  }
-
-  private static boolean sameItems(List<?> one, List<?> other) {
-    Iterator<?> others = other.iterator();
-    return one.size() == other.size() && one.stream().allMatch(item -> same(item, others.next()));
   }
 }

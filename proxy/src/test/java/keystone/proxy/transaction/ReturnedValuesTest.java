@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 final class ReturnedValuesTest {
   @Test
   void nestedBytesAreComparedByContent() {
-    assertThat(ReturnedValues.same(path(1, 2), path(1, 2))).isTrue();
-    assertThat(ReturnedValues.same(path(1, 2), path(9, 2))).isFalse();
-    assertThat(ReturnedValues.same(path(1, 2), path(1, 9))).isFalse();
+    assertThat(ReturnedValues.key(path(1, 2))).isEqualTo(ReturnedValues.key(path(1, 2)));
+    assertThat(ReturnedValues.key(path(1, 2))).isNotEqualTo(ReturnedValues.key(path(9, 2)));
+    assertThat(ReturnedValues.key(path(1, 2))).isNotEqualTo(ReturnedValues.key(path(1, 9)));
   }
 
   @Test
   void anIntegerIsNotItsFloat() {
-    assertThat(ReturnedValues.same(List.of(1L), List.of(1.0))).isFalse();
+    assertThat(ReturnedValues.key(List.of(1L))).isNotEqualTo(ReturnedValues.key(List.of(1.0)));
   }
 
   private static Object path(int ofNode, int ofEdge) {

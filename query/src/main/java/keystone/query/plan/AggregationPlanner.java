@@ -49,7 +49,13 @@ final class AggregationPlanner {
         rewritten.set(i, rewrite(expressions.get(i), Set.of()));
       }
     }
-    builder.add(new AggregateStep(keys, keySlots.toIntArray(), aggregations, Text.of(expressions)));
+    if (keys.isEmpty()) {
+      builder.ranks = Builder.ALL_TIED;
+    }
+    int rankSlot = builder.ranks.getFirst() instanceof Slot(int slot) ? slot : -1;
+    builder.add(
+        new AggregateStep(
+            keys, keySlots.toIntArray(), rankSlot, aggregations, Text.of(expressions)));
     builder.forgetReads();
     builder.prefetch(rewritten, after);
     Map<String, Binding> items = new HashMap<>();

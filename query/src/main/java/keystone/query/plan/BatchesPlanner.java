@@ -55,6 +55,7 @@ final class BatchesPlanner {
     }
     InTransactionsStep step = new InTransactionsStep(carried, each, after, slots);
     builder.add(step);
+    builder.markOrdered();
     List<String> names = List.copyOf(variables.keySet());
     if (step.carriedSlots()
         .anyMatch(slot -> !context.isData(new Expression.Variable(names.get(slot))))) {

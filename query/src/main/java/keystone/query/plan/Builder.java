@@ -34,12 +34,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A pipeline under construction, with the variables that are in scope at its end. */
 final class Builder {
+  static final List<Evaluator> NO_TIES = List.of(new Constant.Fixed(null));
+  static final List<Evaluator> ALL_TIED = List.of(new Constant.Fixed(0L));
+
   private static final int UNORDERED = -1;
   private static final int UNRANKED = -2;
 
   final PlanContext context;
   final Pipeline pipeline;
   Scope scope;
+
+  /** The {@link Plan#ranks} of the rows at its end. Only a union has more than one. */
+  List<Evaluator> ranks = ALL_TIED;
 
   private final @Nullable Builder outer;
   // By slot, the read that delivers the properties of the vertices there.
@@ -133,6 +139,7 @@ final class Builder {
       if (rankSlot == UNRANKED) {
         rankSlot = newSlot();
         pipeline.add(new RankStep(rankSlot));
+        ranks = ranks.equals(NO_TIES) ? List.of(new Slot(rankSlot)) : ranks;
       }
       pipeline.addMixing(reading, rankSlot);
     } else {
@@ -180,6 +187,7 @@ final class Builder {
   /** Notes that the order of the rows here means something, as that of a MATCH's does not. */
   void markOrdered() {
     rankSlot = UNRANKED;
+    ranks = NO_TIES;
   }
 
   void sortForPages(SortStep step) {

@@ -20,6 +20,7 @@ import keystone.query.result.UnknownName;
 /**
  * A query, ready to run under one edition of the catalog. Immutable once made.
  *
+ * @param ranks neighbouring rows come in no fixed order if these are equal, and none is null
  * @param parameters their names, in the order of the run's first constants
  * @param inputs for a stage, the slots of its input that it reads
  * @param asksCatalog whether it may learn from the catalog alone what a rival can change
@@ -29,6 +30,7 @@ import keystone.query.result.UnknownName;
 public record Plan(
     Pipeline pipeline,
     List<Evaluator> columns,
+    List<Evaluator> ranks,
     List<String> parameters,
     int constantCount,
     BitSet inputs,
@@ -74,12 +76,16 @@ public record Plan(
         bringWholeRows(builder, vertex);
       }
     }
+    // What a statement writes may depend on the order of its rows.
+    List<Evaluator> ranks = context.writes || columns.isEmpty() ? Builder.NO_TIES : builder.ranks;
+    ranks.forEach(rank -> rank.require(demand));
     builder.pipeline.require(demand);
     BitSet inputs = new BitSet();
     Arrays.stream(demand.liveSlots()).forEach(inputs::set);
     return new Plan(
         builder.pipeline,
         columns.stream().map(Binding::value).toList(),
+        ranks,
         context.parameters,
         context.constantCount(),
         inputs,

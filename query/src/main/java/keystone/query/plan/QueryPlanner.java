@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.LabelExpression;
@@ -22,6 +23,7 @@ import keystone.query.procedure.Procedures;
 import keystone.query.relational.ApplyStep;
 import keystone.query.relational.Correlation;
 import keystone.query.relational.DistinctStep;
+import keystone.query.relational.UnionRankStep;
 import keystone.query.relational.UnionStep;
 import keystone.query.write.Batching;
 import keystone.query.write.DeleteStep;
@@ -194,6 +196,8 @@ final class QueryPlanner {
   private List<Binding> union(Query.Union union) {
     List<String> names = union.columns();
     int[] slots = names.stream().mapToInt(_ -> builder.newSlot()).toArray();
+    int partSlot = builder.newSlot();
+    int rankSlot = builder.newSlot();
     List<Pipeline> parts = new ArrayList<>();
     for (Query.Single part : union.parts()) {
       Builder inner = builder.nested(builder.scope.copy());
@@ -201,9 +205,14 @@ final class QueryPlanner {
       for (int i = 0; i < slots.length; i++) {
         inner.projectInto(slots[i], columns.get(i).value(), names.get(i));
       }
+      inner.pipeline.add(
+          new UnionRankStep(partSlot, parts.size(), rankSlot, inner.ranks.getFirst()));
       parts.add(inner.pipeline);
     }
-    builder.add(new UnionStep(parts, slots, builder.isNested() && Mentions.of(union).writes));
+    int[] filled =
+        IntStream.concat(Arrays.stream(slots), IntStream.of(partSlot, rankSlot)).toArray();
+    builder.add(new UnionStep(parts, filled, builder.isNested() && Mentions.of(union).writes));
+    builder.ranks = List.of(new Slot(partSlot), new Slot(rankSlot));
     List<Evaluator> outputs = Arrays.stream(slots).<Evaluator>mapToObj(Slot::new).toList();
     if (!union.all()) {
       builder.add(new DistinctStep(outputs, String.join(", ", names)));

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Grouper;
@@ -23,20 +24,30 @@ import keystone.query.execution.Step;
 public final class AggregateStep implements Step {
   private final List<Evaluator> keys;
   private final int[] keySlots;
+  private final int rankSlot;
   private final List<Aggregation> aggregations;
   private final String details;
+  private int[] ofFirstRow = {};
   private boolean refusesFloats;
 
+  /** A group has the rank of its first row, unless that slot is negative. */
   public AggregateStep(
-      List<Evaluator> keys, int[] keySlots, List<Aggregation> aggregations, String details) {
+      List<Evaluator> keys,
+      int[] keySlots,
+      int rankSlot,
+      List<Aggregation> aggregations,
+      String details) {
     this.keys = keys;
     this.keySlots = keySlots;
+    this.rankSlot = rankSlot;
     this.aggregations = aggregations;
     this.details = details;
   }
 
   @Override
   public void require(Demand demand) {
+    IntStream rankIfRead = Arrays.stream(demand.liveSlots()).filter(slot -> slot == rankSlot);
+    ofFirstRow = IntStream.concat(Arrays.stream(keySlots), rankIfRead).toArray();
     Arrays.stream(keySlots).forEach(demand::define);
     aggregations.forEach(call -> demand.define(call.slot()));
     demand.consumeAll(
@@ -80,7 +91,7 @@ public final class AggregateStep implements Step {
     private final Accumulator[] accumulators = new Accumulator[aggregations.size()];
     private final Grouper grouper = new Grouper(keySlots.length);
     // The first row of each group.
-    private final RowBuffer firstRows = new RowBuffer(keySlots);
+    private final RowBuffer firstRows = new RowBuffer(ofFirstRow);
 
     Groups(Execution execution, Batch argument, Sink next) {
       this.execution = execution;
@@ -139,7 +150,7 @@ public final class AggregateStep implements Step {
     }
 
     private Batch keyRows() {
-      return argument.joinedWith(firstRows.take(), keySlots);
+      return argument.joinedWith(firstRows.take(), ofFirstRow);
     }
   }
 }

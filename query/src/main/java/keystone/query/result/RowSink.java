@@ -13,4 +13,9 @@ public interface RowSink {
    *     {@link ResultNode}, a {@link ResultRelationship} or a {@link ResultPath}
    */
   void row(@Nullable Object[] values);
+
+  /** Takes a row that the statement might as well have given before the last one. */
+  default void tiedRow(@Nullable Object[] values) {
+    row(values);
+  }
 }

@@ -1,0 +1,32 @@
+# A transaction failed as `Outdated` with no rival
+
+**Found by** the developer of the feed (a model), with `verify --planned --feed --upgrade-to` from 0.3.0. One of about 170,000 requests broke
+`SEAMLESS` while storage nodes restarted after the roll-back: "A concurrent transaction changed what this one had read".
+
+**Cause.** A replay had to give its rows in the same order. But the matches of one row come in no fixed order, and a flush changes that of a
+vertex's edges. In the record of another such run, 6,951 of 290,590 repeated answers had the same rows in another order. So a replay for
+any other reason fails if a flush comes between. The first run's record was gone, so that this was its cause is an inference. It has nothing to do
+with upgrades.
+
+**Fix.** The plan tells which neighbouring rows *tie*, by the ranks that already keep the order of an `UNWIND`, a `CALL` or an `ORDER BY`
+through later hops. They now pass through groupings and unions too. `ReplayedRows` lets tied rows change places.
+
+| What lost | Why |
+|---|---|
+| Ignoring the order unless there is an `ORDER BY` | `UNWIND $ids ... RETURN n.balance` would pass after two balances were swapped |
+| The stable order for every explicit transaction | It changes their plans and their memory, for the few that are replayed |
+| Running the statement again at the old version | That may be gone, which is one reason for a replay |
+
+**Cost.** One more column reaches the end of such a plan. Not measured.
+
+**Still open.** Order is still compared inside `collect`, among ties of a last `ORDER BY`, and in a statement that writes, whose writes may
+depend on it. Proxies of 0.3.0 keep the whole bug, so a roll-back can still show it.
+
+**Tests.** Four cases of `ReplayedOrderTest` failed with that message before. `ReplayedRowsTest` has results that were cut short.
+
+## `verify` itself
+
+With no time limit, that command passed from 0.3.0 to the build before this fix: 28 promises, with 223,571 checks of `SEAMLESS`, in ten minutes.
+
+One earlier run had ended in "bound must be positive". The first round began with whatever `status` said, which has no figures if no leader
+answers in time. It now waits for a whole cluster, as later rounds do. `RoundTest` failed in that way before.
