@@ -11,7 +11,8 @@ All testers were models, and none had written the fix that it tested.
 
 `verify --planned --feed --upgrade-to` from 0.3.0 was twice stopped by its runner's time limit, and so has no verdict. The second run had
 passed `admin finalize`, with one violation of `SEAMLESS` in the roll-back: a transaction of several statements failed as `Outdated`. One other
-run of `verify` ended before its first fault, probably because `Round` drew a partition from a status that had no figures yet.
+run of `verify` ended before its first fault, probably because `Round` drew a partition from a status that had no figures yet. [Both have been
+followed up](030-found-a-flush-failed-a-replay.md), and a later run passed.
 
 **Changed tests.** The tester of statements and rights read the changes to `CatalogCommitTest` and `ClosedVertexTest`, which had required
 bugs, and to `LateCommitTest`, `AbandonedWorkTest` and `HiddenKeyOrderTest`, which are as strict or stricter. It objected that

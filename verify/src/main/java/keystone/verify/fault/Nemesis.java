@@ -48,7 +48,10 @@ public final class Nemesis {
       throws IOException, InterruptedException {
     Random schedule = new Random(seed);
     Deque<Fault> deck = new ArrayDeque<>();
-    Status status = cluster.status();
+    Status status = awaitWhole(Instant.now().plus(patience));
+    if (!status.whole()) {
+      return;
+    }
     Instant end = plannedEnd;
     for (int number = 1; ; number++) {
       recorder.note("round " + number + ", after " + workload.acknowledgedWrites() + " writes");
@@ -90,16 +93,22 @@ public final class Nemesis {
     }
   }
 
-  private Status recover(Instant start) throws IOException, InterruptedException {
-    Instant deadline = start.plus(patience);
-    recorder.observe(
-        Promise.PROGRESS, workload.awaitProgress(deadline), "every client's writes must resume");
+  /** A status that no leader has answered in time has no figures, which a round needs. */
+  private Status awaitWhole(Instant deadline) throws IOException, InterruptedException {
     Status status = cluster.status();
     while (!status.whole() && Instant.now().isBefore(deadline)) {
       Thread.sleep(500);
       status = cluster.status();
     }
     recorder.observe(Promise.PROGRESS, status.whole(), status.whole() ? "whole" : "" + status);
+    return status;
+  }
+
+  private Status recover(Instant start) throws IOException, InterruptedException {
+    Instant deadline = start.plus(patience);
+    recorder.observe(
+        Promise.PROGRESS, workload.awaitProgress(deadline), "every client's writes must resume");
+    Status status = awaitWhole(deadline);
     recorder.note(
         "recovery took %d ms; %d moves so far; running nodes made %d flushes, %d merges"
             .formatted(

@@ -7,10 +7,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import keystone.verify.load.Access;
+import keystone.verify.load.Proxies;
+import keystone.verify.load.Workload;
 import keystone.verify.record.Event;
 import keystone.verify.record.Recorder;
 import org.junit.jupiter.api.Test;
@@ -44,6 +49,23 @@ final class RoundTest {
       staying.destroyForcibly();
       third.destroyForcibly();
     }
+  }
+
+  @Test
+  void noneBeginsWithAStatusThatHasNoFigures() throws Exception {
+    List<Event> events = new ArrayList<>();
+    try (Recorder recorder = new Recorder(home.resolve("record"), events::add);
+        Proxies none = new Proxies(List.of(), false, 0, new Access(), recorder)) {
+      new Nemesis(
+              clusterOf(List.of()),
+              new Workload(none, recorder, 1, 0),
+              recorder,
+              home,
+              Duration.ZERO)
+          .run(List.of(Fault.MOVE), Upgrade.NONE, 1, 1, Instant.now());
+    }
+
+    assertThat(events).anyMatch(event -> event instanceof Event.Observation seen && !seen.kept());
   }
 
   private Map<String, Object> member(String name, long pid) throws IOException {
