@@ -56,7 +56,7 @@ public final class HandOver {
     this.directory = directory;
     this.blobs = blobs;
     this.ownerRecord = ownerRecord;
-    this.markers = new Markers(blobs, clusterId);
+    this.markers = new Markers(new PatientStore(blobs), clusterId);
   }
 
   /**

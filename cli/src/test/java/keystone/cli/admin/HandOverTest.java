@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
@@ -52,19 +54,7 @@ final class HandOverTest {
     markers.write(original).join();
     OwnerRecord moved = at("copy", original);
     List<AdminCommand> commands = new ArrayList<>();
-    BlobStore silent =
-        new ForwardingBlobStore(bucket) {
-          @Override
-          public CompletableFuture<byte[]> get(String name, long at, int length, Urgency urgency) {
-            return CompletableFuture.failedFuture(
-                new BlobException(BlobException.Kind.UNAVAILABLE, "no answer"));
-          }
-
-          @Override
-          public List<Endpoint> endpoints() {
-            return List.of(new Endpoint("", "the blob store", this));
-          }
-        };
+    BlobStore silent = failingReads(BlobException.Kind.UNAVAILABLE, () -> true);
 
     assertThat(new HandOver(7, moved, commands::add, silent).followMove())
         .hasValueSatisfying(why -> assertThat(why).contains("no answer"));
@@ -91,6 +81,35 @@ final class HandOverTest {
                 .join()
                 .permitsWrites())
         .isTrue();
+  }
+
+  @Test
+  void anEndpointThatThrottlesSevenInTenIsWaitedFor() throws InterruptedException {
+    markers.write(original).join();
+    AtomicInteger reads = new AtomicInteger();
+    BlobStore throttling =
+        failingReads(BlobException.Kind.THROTTLED, () -> reads.getAndIncrement() % 10 < 7);
+
+    new HandOver(7, at("taker", original), _ -> {}, throttling).run(false, Duration.ZERO);
+
+    assertThat(markers.judge(original).join().kind()).isEqualTo(Standing.Kind.HANDED_OVER);
+  }
+
+  private BlobStore failingReads(BlobException.Kind kind, BooleanSupplier fails) {
+    return new ForwardingBlobStore(bucket) {
+      @Override
+      public CompletableFuture<byte[]> get(String name, long at, int length, Urgency urgency) {
+        return fails.getAsBoolean()
+            ? CompletableFuture.failedFuture(new BlobException(kind, "no answer"))
+            : super.get(name, at, length, urgency);
+      }
+
+      @Override
+      public List<Endpoint> endpoints() {
+        return List.of(
+            new Endpoint(bucket.endpoints().getFirst().bucket(), "the blob store", this));
+      }
+    };
   }
 
   private OwnerRecord handedOver(int ownerEpochs) {
