@@ -71,4 +71,5 @@ which left no half of an edge elsewhere. Its only trace is the directory's entry
 Likewise a foreign log passes if its ids were used here, its versions are those of this cluster's commits or of entries that are gone, and its
 peers hold nothing. That is also what this cluster's own log looks like beside peers that lost their files.
 
-One limit is ours and not the bytes': a lost commit that 256 later ones follow, with no flush anywhere since, is not looked for.
+One limit is ours and not the bytes': a lost commit that 256 later ones follow, with no flush anywhere since, is not looked for. [A later fix](030-a12-lost-logs-that-left-a-trace.md)
+removed it.

@@ -110,7 +110,7 @@ public final class DirectoryCore implements Receiver {
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
     clock = new QuorumClock(loop, rollCall);
-    memberLevels = new MemberLevels(rollCall, members, loop.level().supported());
+    memberLevels = new MemberLevels(loop, rollCall, members);
     slowMembers = new SlowMembers(loop, rollCall, log, electionTimeout);
     succession =
         new Succession(

@@ -120,7 +120,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
             "Partitions with too few live copies.",
             status.underReplicated())
         .gauge("partitions_moving", "Partitions that are being moved.", status.moving())
-        .counter("moves", "Moves completed under this leader.", (double) status.movesCompleted())
+        .counter("moves", "Moves completed in the cluster.", (double) status.movesCompleted())
         .gauge(
             "oldest_move_seconds",
             "The age of the oldest move under way.",

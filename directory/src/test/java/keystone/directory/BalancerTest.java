@@ -20,6 +20,21 @@ import org.junit.jupiter.api.Test;
 /** Moves, repair and balance, with nodes whose joins succeed at once. */
 final class BalancerTest {
   @Test
+  void theCountOfMovesOutlastsElectionsAndRestarts() {
+    SimulatedCluster small = SimulatedCluster.ofNodes(8, 4);
+    long copies = small.status().copiesOn(small.id("n0"));
+    small.call(new AdminCommand.Drain("n0", true));
+    long moves = small.await(ClusterStatus::balanced).movesCompleted();
+    assertThat(moves).isEqualTo(copies);
+
+    for (int member = 0; member < 3; member++) {
+      small.startMember(member);
+      small.runMillis(3_000);
+    }
+    assertThat(small.status().movesCompleted()).isEqualTo(moves);
+  }
+
+  @Test
   void newNodesGetTheirShareWithFewMovesAndZonesStayApart() {
     SimulatedCluster cluster =
         new SimulatedCluster(1, 600, "a", "b", "c", "a", "b", "c", "a", "b", "c");

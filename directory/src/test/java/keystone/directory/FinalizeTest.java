@@ -56,6 +56,21 @@ final class FinalizeTest {
     assertThatThrownBy(() -> cluster.call(FINALIZE)).hasMessageContaining("d1:1 has not answered");
   }
 
+  /** Its connection does not break, as when its machine is cut off. */
+  @Test
+  void soMayOneThatHasFallenSilent() {
+    upgrade();
+    String follower = "d" + (cluster.group.leader() + 1) % 3;
+    cluster.process(follower).pause();
+    assertThatThrownBy(() -> cluster.call(FINALIZE))
+        .hasMessageContaining(follower + ":1 has not answered");
+
+    cluster.process(follower).resume();
+    cluster.runMillis(3000);
+    assertThat(cluster.image().level()).isEqualTo(NEXT - 1);
+    assertThat(cluster.call(FINALIZE).levels().active()).isEqualTo(NEXT);
+  }
+
   @Test
   void aDeadNodeCountsUntilItIsRetiredAndIsThenNotRevived() {
     upgrade();

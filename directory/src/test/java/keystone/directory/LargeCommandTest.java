@@ -1,19 +1,19 @@
 package keystone.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.ProxySession;
+import keystone.model.TransactionId;
+import keystone.model.io.ByteWriter;
 import keystone.simkit.SimNetwork;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** How often work is sent while none of it arrives, as on a slow link. */
@@ -26,6 +26,7 @@ final class LargeCommandTest {
   private final List<CommandResult> results = new ArrayList<>();
   private boolean arriving;
   private int copies;
+  private long largeBytes;
 
   @BeforeEach
   void holdWorkBack() {
@@ -81,30 +82,79 @@ final class LargeCommandTest {
     assertThat(results).hasSize(1);
   }
 
+  /** Half a megabyte takes eight seconds. */
   @Test
-  @Tag("known-issue")
   void oneThatTakesOverFiveSecondsToArriveGetsThroughToo() {
-    assertThat(isTakenIfItTravelsFor(Duration.ofSeconds(1))).isTrue();
+    slowTheLink();
+    submit(MANY_DIGESTS);
+    submit(1);
+    cluster.runMillis(7_000);
+    assertThat(results).isEmpty();
 
-    boolean taken = isTakenIfItTravelsFor(Duration.ofSeconds(6));
-
-    assertThat(copies).isPositive();
-    assumeTrue(taken, "Known issue: it arrives after its deadline");
+    cluster.runMillis(8_000);
+    assertThat(results).hasSize(2).allMatch(result -> result.error() == null);
+    assertThat(largeBytes).isLessThan(600_000);
   }
 
-  private boolean isTakenIfItTravelsFor(Duration transfer) {
+  @Test
+  void aNewLeaderGetsAllOfItAgain() {
+    slowTheLink();
+    List<String> names = manyNames();
+    session.submit(new SessionCommand.MakeTokens(List.of(), List.of(), names), results::add);
+    cluster.runMillis(700);
+    assertThat(results).isEmpty();
+    cluster.process("d" + cluster.group.leader()).kill();
+    cluster.runMillis(10_000);
+
+    assertThat(results).hasSize(1);
+    assertThat(cluster.image().catalog().properties().names()).containsAll(names);
+  }
+
+  @Test
+  void oneThatIsGivenUpHalfwayIsNotApplied() {
+    slowTheLink();
+    List<String> names = manyNames();
+    Runnable abandon =
+        session.submit(new SessionCommand.MakeTokens(List.of(), List.of(), names), _ -> {});
+    cluster.runMillis(700);
+    abandon.run();
+    submit(1);
+    cluster.runMillis(10_000);
+
+    assertThat(results).hasSize(1);
+    assertThat(cluster.image().catalog().properties().names()).doesNotContainAnyElementsOf(names);
+  }
+
+  @Test
+  void aCommitBehindItIsDecidedWithIt() {
+    arriving = true;
+    List<CommitOutcome> outcomes = new ArrayList<>();
+    submit(MANY_DIGESTS);
+    session.commit(
+        new TransactionId(session.latest().session(), 1),
+        cluster.image().catalog().fenceVersion(),
+        outcomes::add);
+    cluster.runMillis(1_000);
+
+    assertThat(outcomes).containsExactly(new CommitOutcome.Committed(results.getFirst().version()));
+  }
+
+  private static List<String> manyNames() {
+    return LongStream.range(0, 500).mapToObj(i -> "n".repeat(200) + i).toList();
+  }
+
+  /** Each tick takes as long as at half a megabit a second. */
+  private void slowTheLink() {
     SimNetwork network = cluster.simulation.network();
     network.setTap((from, _, message) -> {
-      boolean large = message instanceof Tick tick && !tick.work().isEmpty();
-      copies += large ? 1 : 0;
-      network.setUplink(from, new SimNetwork.Uplink(large ? transfer.toNanos() : 0, 0));
+      if (message instanceof Tick && from.equals("p0")) {
+        ByteWriter out = ByteWriter.forMeasuring();
+        message.write(out);
+        largeBytes += out.size() > 1_000 ? out.size() : 0;
+        network.setUplink(from, new SimNetwork.Uplink(16_000L * out.size(), 0));
+      }
       return true;
     });
-    copies = 0;
-    results.clear();
-    submit(MANY_DIGESTS);
-    cluster.runMillis(30_000);
-    return !results.isEmpty();
   }
 
   private void submit(int digests) {

@@ -85,6 +85,12 @@ final class MaintenanceTest {
     cluster.process("n1").kill();
     cluster.runMillis(2000);
     cluster.await(status -> status.isServing() && status.copiesOn(cluster.id("n1")) == 0);
+
+    assertThat(targets())
+        .allSatisfy(nodes ->
+            assertThat(nodes)
+                .map(node -> cluster.image().node(node).profile().zone())
+                .containsExactlyInAnyOrder("a", "b", "c"));
   }
 
   @Test

@@ -26,7 +26,7 @@ import keystone.wire.storage.Outcome;
  * another cluster's. It would otherwise replace the good copies wherever it is ahead of them (P7).
  */
 final class InheritedLog {
-  private static final int MOST_VERSIONS = 256;
+  private static final int LEAST_VERSIONS = 256;
 
   private InheritedLog() {}
 
@@ -42,11 +42,13 @@ final class InheritedLog {
 
   /** What the directory's leader needs, to set a copy against its peers' and other partitions'. */
   static PartitionRequest.ReportHistory historyOf(
-      Copy copy, Placement placement, CopyId id, int partitionCount) {
+      Copy copy, Placement placement, CopyId id, Replicas replicas) {
     PartitionLog log = copy.log();
     long listedAfterVersion = copy.latestManifest().version();
     NavigableSet<Long> versions = commitVersionsOf(copy).tailSet(listedAfterVersion, false);
-    for (int excess = versions.size() - MOST_VERSIONS; excess > 0; excess--) {
+    // No commit is looked for that any partition's flush has passed.
+    long flushedVersion = versions.size() > LEAST_VERSIONS ? flushedVersionOf(replicas) : 0;
+    while (versions.size() > LEAST_VERSIONS && versions.first() <= flushedVersion) {
       listedAfterVersion = versions.removeFirst();
     }
     return new PartitionRequest.ReportHistory(
@@ -63,7 +65,15 @@ final class InheritedLog {
         LogDigests.of(log),
         copy.lastCommit(),
         List.copyOf(copy.pending().keySet()),
-        FarHalves.of(log, partitionCount));
+        FarHalves.of(log, replicas.count()));
+  }
+
+  private static long flushedVersionOf(Replicas replicas) {
+    return replicas.all().stream()
+        .map(Replica::copy)
+        .mapToLong(copy -> copy == null ? 0 : copy.latestManifest().version())
+        .max()
+        .orElse(0);
   }
 
   private static NavigableSet<Long> commitVersionsOf(Copy copy) {

@@ -186,7 +186,7 @@ final class Membership {
               (_, known) ->
                   known != null && known.epoch() == placement.epoch()
                       ? known
-                      : InheritedLog.historyOf(copy, placement, id, node.replicas().count())));
+                      : InheritedLog.historyOf(copy, placement, id, node.replicas())));
     }
     reports.add(
         new PartitionRequest.ReportCopy(

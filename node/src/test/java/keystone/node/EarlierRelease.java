@@ -3,6 +3,7 @@ package keystone.node;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import keystone.directory.client.NodeIdentity;
@@ -31,15 +32,26 @@ final class EarlierRelease {
     return disk.list().stream().filter(name -> name.matches("wal-[0-9]+")).sorted().toList();
   }
 
+  static List<ByteBuffer> logOf(SimDisk disk) {
+    return logFiles(disk).stream().map(name -> read(disk, name)).toList();
+  }
+
+  private static ByteBuffer read(SimDisk disk, String name) {
+    try (Disk.File file = disk.open(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+      file.read(0, bytes);
+      return bytes.flip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Puts another folder's log beside the identity. */
   static void replaceLog(SimDisk disk, SimDisk other) throws IOException {
     logFiles(disk).forEach(disk::delete);
     for (String name : logFiles(other)) {
-      try (Disk.File from = other.open(name);
-          Disk.File to = disk.open(name)) {
-        ByteBuffer bytes = ByteBuffer.allocate((int) from.size());
-        from.read(0, bytes);
-        to.write(0, bytes.flip());
+      try (Disk.File to = disk.open(name)) {
+        to.write(0, read(other, name));
         to.force();
       }
     }

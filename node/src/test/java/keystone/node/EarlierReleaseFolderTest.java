@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import keystone.directory.client.ReadVersion;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
@@ -13,6 +18,7 @@ import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.Placement;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Prepare;
 import org.junit.jupiter.api.Tag;
@@ -159,6 +165,16 @@ final class EarlierReleaseFolderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aClusterThatFellApartUnderLoadRaisesNoFalseAlarm(int seed) throws IOException {
+    fallApartAndOpen(seed, () -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void norIfOneOfItsNodesThenStartsEmpty(int seed) throws IOException {
+    fallApartAndOpen(seed, () -> all.getLast().disk = cluster.simulation.newDisk());
+  }
+
+  private void fallApartAndOpen(int seed, Runnable whileStopped) throws IOException {
     use(new SimCluster(seed, 4, 6, seed % 2 == 0 ? NO_FLUSHES : NodeSettings.tiny()));
     ledger.keepWriting(8);
     cluster.runFor(40L * seed);
@@ -170,6 +186,7 @@ final class EarlierReleaseFolderTest {
       machine.losePower();
     }
     EarlierRelease.leave(cluster);
+    whileStopped.run();
     all.forEach(SimCluster.Machine::restart);
     ledger.stopWriting();
 
@@ -203,6 +220,99 @@ final class EarlierReleaseFolderTest {
     assertThat(isDown()).isTrue();
   }
 
+  @Test
+  void alsoIfManyCommitsFollow() throws IOException {
+    use(new SimCluster(1, 8, 8, NO_FLUSHES));
+    writeOneFileAndRestart();
+    Placement lost = cluster.image().placement(0);
+    int spared =
+        cluster.image().placements().stream()
+            .filter(at -> !lost.targets().containsAll(at.targets()))
+            .findFirst()
+            .orElseThrow()
+            .partition();
+    List<Long> versions = new ArrayList<>(writeLoneVertices(0, 1));
+    versions.addAll(writeLoneVertices(spared, 300));
+    cluster.runFor(1_000);
+    EarlierRelease.leave(cluster);
+    cluster.rememberCommits(versions);
+    startWithoutNewestFilesOfPartition0();
+    assertThat(isDown()).isTrue();
+  }
+
+  @Test
+  void alsoIfAnotherNodeStartsEmpty() throws IOException {
+    writeTwoFilesAndStop();
+    all.forEach(EarlierReleaseFolderTest::deleteNewestFile);
+    all.getLast().disk = cluster.simulation.newDisk();
+    all.forEach(SimCluster.Machine::restart);
+    cluster.runFor(10_000);
+    assertStaysDown();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatStartLateAreJudgedToo(boolean whole) throws IOException {
+    writeLoneVerticesAndStop();
+    List<SimCluster.Machine> late =
+        cluster.image().placement(0).inSync().stream().map(cluster::machineOf).toList();
+    all.stream().filter(machine -> !late.contains(machine)).forEach(SimCluster.Machine::restart);
+    cluster.runFor(15_000);
+    if (!whole) {
+      late.forEach(EarlierReleaseFolderTest::deleteNewestFile);
+    }
+    late.forEach(SimCluster.Machine::restart);
+    cluster.runFor(5_000);
+    assertThat(cluster.image().placements())
+        .allMatch(at -> cluster.image().liveCopies(at) == (whole ? 3 : 0));
+  }
+
+  /**
+   * Why the next cannot be mended. The first folders are whole and must be served, and the second
+   * have lost a confirmed write. {@code CoveredCommitsTest} shows the same of the directory.
+   */
+  @Test
+  void foldersThatLostAFileCanEqualWholeOnes() throws IOException {
+    int fileBytes = 16 << 10;
+    Duration never = Duration.ofHours(1);
+    use(
+        new SimCluster(
+            1,
+            3,
+            1,
+            new NodeSettings(64 << 20, 32 << 20, fileBytes, 1 << 20, never, never, never)));
+    ledger.write(5);
+    cluster.runFor(1_000);
+    TestClient client = ledger.client;
+    ReadVersion at = client.await(client.version());
+    PropertyMap filling = PropertyMap.EMPTY.with(1, "x".repeat(fileBytes));
+    var _ =
+        client.prepare(
+            new Prepare(
+                0,
+                client.newId(at),
+                at.version(),
+                List.of(new Change.PutVertex(VertexId.of(1, -1), filling))));
+    Map<String, List<ByteBuffer>> justBeforeTheSecondFile = new TreeMap<>();
+    cluster.simulation.runUntil(
+        () -> {
+          List<SimCluster.Machine> withOne =
+              all.stream().filter(each -> EarlierRelease.logFiles(each.disk).size() == 1).toList();
+          withOne.forEach(
+              each -> justBeforeTheSecondFile.put(each.name, EarlierRelease.logOf(each.disk)));
+          return withOne.isEmpty();
+        },
+        SimCluster.PATIENCE);
+
+    assertThat(writeLoneVertices(0, 1)).allMatch(version -> version > at.version());
+    EarlierRelease.leave(cluster);
+    for (SimCluster.Machine machine : all) {
+      deleteNewestFile(machine);
+      assertThat(EarlierRelease.logOf(machine.disk))
+          .isEqualTo(justBeforeTheSecondFile.get(machine.name));
+    }
+  }
+
   /**
    * A cluster whose nodes died just before that file, and whose writes timed out, stores the same.
    */
@@ -213,6 +323,17 @@ final class EarlierReleaseFolderTest {
     cluster.forgetRecentCommits();
     startWithoutNewestFilesOfPartition0();
     assumeTrue(isDown(), "Known issue: the partition serves without its last writes");
+  }
+
+  /** Returns the versions of the commits. */
+  private List<Long> writeLoneVertices(int partition, int count) {
+    return LongStream.iterate(1_000, key -> key + 1)
+        .mapToObj(key -> VertexId.of(1, key))
+        .filter(vertex -> vertex.partition(cluster.image().partitionCount()) == partition)
+        .limit(count)
+        .map(vertex -> List.<Change>of(new Change.PutVertex(vertex, PropertyMap.EMPTY)))
+        .map(put -> ledger.client.await(ledger.client.write(Map.of(partition, put))))
+        .toList();
   }
 
   private void writeLoneVerticesAndStop() throws IOException {

@@ -190,6 +190,11 @@ final class SimCluster {
     directory.state().logPositions().prune(List.of(), List.of());
   }
 
+  /** As that directory's log would show them, however many there are. */
+  void rememberCommits(List<Long> versions) {
+    versions.forEach(directory.state().recentCommits()::noteFinished);
+  }
+
   void forgetRecentCommits() {
     directory.state().recentCommits().forgetThrough(directoryVersion());
   }

@@ -138,9 +138,14 @@ final class Adoption {
     }
     CommandLease.confirm(
         session, blobs, attachments.values().stream().flatMap(List::stream).toList());
-    String restoring = historyOf(layout).restoring(graph.source, graph.version);
-    mark(blobs, restoring);
-    Catalog.Fence everything = adopt(graph);
+    EarlierRun earlier = new EarlierRun(session, blobs, graph.source, progress);
+    if (hasSchema) {
+      earlier.requireReplaceableBy(graph.catalog);
+    }
+    RestoreMarks marks = earlier.marks();
+    marks.add(graph.version, graph.catalog);
+    Catalog.Fence everything = session.call(cluster -> adopt(graph, cluster));
+    marks.versions().stream().filter(other -> other != graph.version).forEach(marks::remove);
     long version;
     try {
       beforeAttach.run();
@@ -154,18 +159,16 @@ final class Adoption {
     mark(blobs, historyOf(layout).restoreEnded(version));
     afterAttach.run();
     session.run(cluster -> cluster.reopen(everything));
-    Copies.await(blobs.delete(restoring));
+    marks.remove(graph.version);
   }
 
   /** Returns a fence around the whole schema. */
-  private Catalog.Fence adopt(Graph graph) {
-    if (hasSchema) {
-      new EarlierRun(session, blobs, progress).requireOnlySchema(graph.catalog);
-      return uploading;
-    }
-    return session.call(cluster ->
-        cluster.adoptCatalog(
-            graph.catalog.restoredInto(cluster.catalog()), firstId(graph.nextId, vouched)));
+  private Catalog.Fence adopt(Graph graph, Administration cluster) {
+    Catalog catalog = graph.catalog.restoredInto(cluster.catalog());
+    long firstId = firstId(graph.nextId, vouched);
+    return hasSchema
+        ? cluster.adoptCatalogAgain(catalog, firstId)
+        : cluster.adoptCatalog(catalog, firstId);
   }
 
   private static long firstId(long nextId, Instant now) {

@@ -1,7 +1,9 @@
 package keystone.bulk.backup;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import keystone.blob.BlobStore;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
@@ -9,6 +11,8 @@ import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogLock;
+import keystone.model.io.Level;
 import keystone.proxy.system.Administration;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
@@ -16,24 +20,39 @@ import keystone.store.history.Replay;
 import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
+import keystone.wire.directory.SessionCommand;
 
 /**
  * What a restore has left in a cluster, if it died after the cluster had taken the schema (A9). Its
  * methods block.
  */
-record EarlierRun(ClusterSession session, BlobStore blobs, Progress progress) {
-  /**
-   * Takes the last steps of a run that had attached this version of a source, and returns whether
-   * there was one. It throws if the cluster holds anything else.
-   */
-  boolean finish(long source, long version, Runnable afterAttach) {
-    if (!session.call(Administration::catalog).hasNames()) {
-      return false;
-    }
+record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress progress) {
+  RestoreMarks marks() {
     BucketLayout layout = session.bucketLayout();
-    HistoryLayout history = new HistoryLayout(layout.clusterId(), layout.ownerEpoch());
-    String restoring = history.restoring(source, version);
-    if (Copies.find(blobs, restoring).isEmpty()) {
+    return new RestoreMarks(
+        blobs, new HistoryLayout(layout.clusterId(), layout.ownerEpoch()), source);
+  }
+
+  /** As the next, for a caller to whom only one version will do. */
+  boolean finish(long version, Runnable afterAttach) {
+    return finish(attached -> Optional.of(version).filter(_ -> attached == version), afterAttach)
+        .isPresent();
+  }
+
+  /**
+   * Takes the last steps of a run that had attached a version of the source, if there was one. It
+   * throws if the cluster holds anything else.
+   *
+   * @param ifWanted gives the result for that version, or nothing if it will not do
+   */
+  <T> Optional<T> finish(LongFunction<Optional<T>> ifWanted, Runnable afterAttach) {
+    if (!session.call(Administration::catalog).hasNames()) {
+      return Optional.empty();
+    }
+    RestoreMarks marks = marks();
+    HistoryLayout history = marks.history();
+    List<Long> versions = marks.versions();
+    if (versions.isEmpty()) {
       throw writtenTo();
     }
     CommandLease.require(session, blobs);
@@ -49,43 +68,48 @@ record EarlierRun(ClusterSession session, BlobStore blobs, Progress progress) {
       OptionalLong attachedAt = Replay.attachedAt(history.clusterId(), manifests);
       if (attachedAt.isEmpty()) {
         requireEmpty(manifests);
-        return false;
+        readyForAnotherRun();
+        return Optional.empty();
       }
       Adoption.mark(blobs, history.restoreEnded(attachedAt.getAsLong()));
     }
+    Optional<T> loaded = ifWanted.apply(versions.getFirst());
+    if (loaded.isEmpty()) {
+      throw new BulkException(
+          "an earlier run has loaded the cluster with the graph of another time. Restore into a new one.");
+    }
     afterAttach.run();
-    Copies.await(blobs.delete(restoring));
+    marks.remove(versions.getFirst());
     progress.note("An earlier run had loaded the graph. Whatever has been written since is kept.");
-    return true;
+    return loaded;
+  }
+
+  /** The locks that came with the schema would keep a fence out. They come again with it. */
+  private void readyForAnotherRun() {
+    if (!Level.SECOND.isIn(session.level())) {
+      throw new BulkException(
+          "an earlier run left the cluster with the schema and no graph. Run 'keystone admin finalize', and then this command again.");
+    }
+    session.run(cluster -> {
+      for (CatalogLock lock : cluster.catalog().locks()) {
+        if (lock.worker() == CatalogLock.NO_WORKER) {
+          cluster.change(new SessionCommand.OpenVertices(lock.ticket(), lock.digests()));
+        }
+      }
+    });
   }
 
   /**
-   * Throws unless the cluster has no graph, and this schema as it took it. Work that was under way
-   * in the schema may have ended meanwhile, for lack of anything to do. Call it behind a fence
-   * around everything.
+   * Throws unless the cluster has no graph, and nothing in its schema that a user made and this
+   * catalog would replace. Call it behind a fence around everything.
    */
-  void requireOnlySchema(Catalog taken) {
+  void requireReplaceableBy(Catalog next) {
     requireEmpty(manifests());
-    if (!schemaOf(session.call(Administration::catalog))
-        .equals(schemaOf(taken.withoutSlicesDone()))) {
+    Catalog present = session.call(Administration::catalog);
+    if (!next.continues(present) || !marks().accountFor(present)) {
       throw new BulkException(
-          "an earlier run left the cluster with the schema and no graph, and that schema has changed since. Restore into a new one.");
+          "an earlier run left the cluster with a schema and no graph. That schema has been changed since, or is of a later time. Restore into a new one.");
     }
-  }
-
-  private static List<Object> schemaOf(Catalog catalog) {
-    return List.of(
-        catalog.labels().names(),
-        catalog.types().names(),
-        catalog.properties().names(),
-        catalog.keys(),
-        catalog.timeProperties().stream()
-            .map(time -> List.of(time.type(), time.property()))
-            .toList(),
-        catalog.indexes(),
-        catalog.uniques(),
-        catalog.locks(),
-        catalog.idSecret());
   }
 
   private List<Manifest> manifests() {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -72,9 +73,11 @@ public final class HistoryRestore implements AutoCloseable {
       ClusterSession session, BlobStore target, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
     RestorePoint point = find(own);
-    if (new EarlierRun(session, target, progress)
-        .finish(point.layout().clusterId(), point.version(), () -> {})) {
-      return point;
+    Optional<RestorePoint> loaded =
+        new EarlierRun(session, target, point.layout().clusterId(), progress)
+            .finish(version -> ifWanted(version, point), () -> {});
+    if (loaded.isPresent()) {
+      return loaded.get();
     }
     Adoption adoption = begin(session, target, point, now, ignoreItsTime);
     BlobStore both = new Joined(source, target, own);
@@ -95,6 +98,16 @@ public final class HistoryRestore implements AutoCloseable {
     }
     adoption.publish(graphOf(point, segments), () -> {}, () -> {});
     return point;
+  }
+
+  /** A source that goes on writing has had other latest points. */
+  private Optional<RestorePoint> ifWanted(long version, RestorePoint chosen) {
+    if (version == chosen.version()) {
+      return Optional.of(chosen);
+    }
+    return choice.isLatest()
+        ? onFiber(() -> new StoredHistory(source).ofVersion(chosen.layout(), version))
+        : Optional.empty();
   }
 
   /**
@@ -118,8 +131,8 @@ public final class HistoryRestore implements AutoCloseable {
     }
     Runnable inheritAll =
         () -> inherit(session, onFiber(() -> new StoredHistory(source).sourcesOf(own)));
-    if (new EarlierRun(session, source, progress)
-        .finish(first.layout().clusterId(), first.version(), inheritAll)) {
+    if (new EarlierRun(session, source, first.layout().clusterId(), progress)
+        .finish(first.version(), inheritAll)) {
       return first;
     }
     Adoption adoption = begin(session, source, first, now, ignoreItsTime);

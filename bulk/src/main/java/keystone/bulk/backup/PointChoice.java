@@ -37,6 +37,10 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
                 point.version() >= history.restoredAt(point.layout().clusterId()).orElse(0))
             .sorted(Comparator.comparingLong(RestorePoint::timeMillis))
             .toList();
+    if (clusters.isEmpty() && history.hasPlannedBackup()) {
+      throw new BulkException(
+          "the bucket holds only an unfinished backup. Run 'keystone backup' again with its name, as each of its workers.");
+    }
     if (found.isEmpty()) {
       throw new BulkException(
           clusters.isEmpty()
@@ -76,8 +80,7 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
     }
     // Nothing in a backup tells a copy that has replaced its original from one that runs beside it.
     List<Instant> sides = history.latestOfEachOwnerEpoch(owners.getLast());
-    if (checkpoint == null
-        && time.equals(Instant.MAX)
+    if (isLatest()
         && sides.size() > 1
         && latest.checkpoint().isBackup()
         && !history.hasRunHere(owners.getLast())) {
@@ -87,6 +90,10 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
               + ".");
     }
     return latest;
+  }
+
+  boolean isLatest() {
+    return checkpoint == null && time.equals(Instant.MAX);
   }
 
   private static boolean isUnfinished(StoredHistory history, long cluster) {

@@ -55,8 +55,8 @@ public final class Restore {
   public BackupSummary into(
       ClusterSession session, BlobStore blobs, Instant now, boolean ignoreBackupTime) {
     PinnedGraph graph = backup.graph();
-    if (new EarlierRun(session, blobs, progress)
-        .finish(backup.source().clusterId(), graph.version(), () -> {})) {
+    if (new EarlierRun(session, blobs, backup.source().clusterId(), progress)
+        .finish(graph.version(), () -> {})) {
       return backup.summary(file, 0);
     }
     int count =

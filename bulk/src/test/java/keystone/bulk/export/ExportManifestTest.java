@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
@@ -77,12 +78,19 @@ final class ExportManifestTest {
   /** What is left is, byte for byte, a whole export of a smaller graph. */
   @Test
   void anEarlierReleasesThatLostItsEndAndItsLastFileIsRefused() throws IOException {
-    Files.write(
-        manifest,
-        List.of("keystone-export,1,,", "nodes,B,nodes-B-0.csv,9", "nodes,C,nodes-C-1.csv,9"));
-    Files.delete(folder.resolve("nodes-A-2.csv"));
+    Path whole = exportOfVersion1("whole", "B", "C");
+    Path cut = exportOfVersion1("cut", "B", "C", "D");
+    Path list = cut.resolve("manifest.csv");
+    Files.write(list, Files.readAllLines(list).subList(0, 3));
+    Files.delete(cut.resolve("nodes-D-2.csv"));
 
-    assertThatThrownBy(() -> ExportManifest.read(folder, false))
+    try (Stream<Path> files = Files.list(cut)) {
+      assertThat(files)
+          .hasSize(3)
+          .allSatisfy(
+              file -> assertThat(file).hasSameBinaryContentAs(whole.resolve(file.getFileName())));
+    }
+    assertThatThrownBy(() -> ExportManifest.read(cut, false))
         .hasMessageContainingAll("0.2.0 or earlier", "--allow-unverified");
   }
 
@@ -96,6 +104,18 @@ final class ExportManifestTest {
 
     assertThat(read.vertices()).hasSize(1);
     assertThat(read.omissions()).singleElement().asString().contains("constraints, indexes");
+  }
+
+  private Path exportOfVersion1(String name, String... labels) throws IOException {
+    Path export = Files.createDirectory(folder.resolve(name));
+    List<String> lines = new ArrayList<>(List.of("keystone-export,1,,"));
+    for (String label : labels) {
+      String file = "nodes-%s-%d.csv".formatted(label, lines.size() - 1);
+      Files.writeString(export.resolve(file), ":ID\nZoë\n");
+      lines.add("nodes,%s,%s,9".formatted(label, file));
+    }
+    Files.write(export.resolve("manifest.csv"), lines);
+    return export;
   }
 
   private void assertRefused(String message) {

@@ -3,6 +3,7 @@ package keystone.directory.admission;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,6 +97,10 @@ public final class Admission implements Receiver {
   private final Map<Integer, Peer> others = new TreeMap<>();
   private final Map<Integer, Standing> standings = new TreeMap<>();
   private final Map<Integer, Probed> probes = new TreeMap<>();
+
+  /** The logs that the others have sent for a comparison. */
+  private final Map<Peer, StoredLog> fetched = new LinkedHashMap<>();
+
   private final Witnesses witnesses;
   private Phase phase = Phase.WAITING;
   private History history = new History(new DirectoryState());
@@ -177,6 +182,7 @@ public final class Admission implements Receiver {
     nonce = loop.random().nextLong();
     standings.clear();
     probes.clear();
+    fetched.clear();
     standstill = null;
     if (next == Phase.RUNNING) {
       history = new History(new DirectoryState());
@@ -235,7 +241,7 @@ public final class Admission implements Receiver {
       case AdmissionMessages.PROBE -> probed(from, Probe.read(body));
       case AdmissionMessages.STANDING -> take(Standing.read(body));
       case AdmissionMessages.FETCH -> serve(from, body.readLong());
-      case AdmissionMessages.COPY -> take(Copy.read(body));
+      case AdmissionMessages.COPY -> take(from, Copy.read(body));
       default -> throw new FormatException("admission takes no message with the tag " + tag);
     }
   }
@@ -282,7 +288,7 @@ public final class Admission implements Receiver {
     }
   }
 
-  private void take(Copy copy) {
+  private void take(Peer from, Copy copy) {
     if (copy.nonce() != nonce || phase != Phase.WAITING || busy) {
       return;
     }
@@ -291,7 +297,8 @@ public final class Admission implements Receiver {
     } else if (copy.readmits()) {
       readmit(copy.log());
     } else {
-      compare(copy.log());
+      fetched.put(from, copy.log());
+      compare();
     }
   }
 
@@ -325,13 +332,13 @@ public final class Admission implements Receiver {
       // Every claimant is asked, since one may be a deposed leader that has not noticed.
       fetch(leaders);
       if (leaders.isEmpty()) {
-        compare(null);
+        compare();
       }
     }
   }
 
-  /** Adopts the chosen log, or asks for it unless it has just been fetched. */
-  private void compare(@Nullable StoredLog fetched) {
+  /** Adopts the chosen log, or asks for it unless it has been fetched. */
+  private void compare() {
     if (!allOthersAre(Phase.WAITING, Phase.ADOPTED)) {
       report(
           new Standstill(
@@ -347,10 +354,11 @@ public final class Admission implements Receiver {
       case Choice.Adopt(Standing owner) -> {
         report(null);
         long term = all.stream().mapToLong(Standing::term).max().orElseThrow();
+        StoredLog latest = fetched.get(others.get(owner.sender()));
         if (owner.sender() == self) {
           adoptCompared(stored, history, term);
-        } else if (fetched != null && fetched.end().equals(owner.end())) {
-          adoptCompared(fetched, host.historyOf(fetched), term);
+        } else if (latest != null && latest.end().equals(owner.end())) {
+          adoptCompared(latest, host.historyOf(latest), term);
         } else {
           fetch(List.of(owner));
         }
@@ -358,7 +366,16 @@ public final class Admission implements Receiver {
     }
   }
 
-  private void adoptCompared(StoredLog log, History itsHistory, long term) {
+  private void adoptCompared(StoredLog chosen, History itsHistory, long term) {
+    StoredLog log = chosen;
+    if (itsHistory.isInherited()) {
+      if (fetched.size() < others.size()) {
+        fetch(List.copyOf(standings.values()));
+        return;
+      }
+      List<StoredLog> all = Stream.concat(Stream.of(stored), fetched.values().stream()).toList();
+      log = PooledCommits.addTo(chosen, all, host::historyOf);
+    }
     LOG.info("Compared logs with every member; adopting {}, from {}", log.end(), stored.end());
     adopt(log.inTerm(Math.max(term, log.end().term() + 1)), itsHistory, Phase.ADOPTED);
   }

@@ -1,5 +1,6 @@
 package keystone.directory.admission;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -25,6 +26,14 @@ public final class History {
 
   int level() {
     return state.image().level();
+  }
+
+  boolean isInherited() {
+    return state.isInherited();
+  }
+
+  List<Long> finishedVersions() {
+    return state.recentCommits().finishedVersions();
   }
 
   /** A cluster in which no node has registered holds nothing, and may be given up for another. */

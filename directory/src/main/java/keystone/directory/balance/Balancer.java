@@ -103,10 +103,6 @@ public final class Balancer {
     return balancedVersion == state.image().version();
   }
 
-  public long movesCompleted() {
-    return moves.completed();
-  }
-
   public long oldestMoveMillis() {
     return NANOSECONDS.toMillis(moves.oldestNanos(loop.nowNanos()));
   }

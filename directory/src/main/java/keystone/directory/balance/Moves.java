@@ -21,7 +21,6 @@ final class Moves {
 
   private final Map<Integer, Long> startedAtNanos = new LinkedHashMap<>();
   private final Map<Integer, Long> arrivedAtNanos = new HashMap<>();
-  private long completed;
 
   /**
    * Follows the placements, and returns the commands that drop old copies whose time is up.
@@ -29,9 +28,7 @@ final class Moves {
    * @param moving all those of the image that are
    */
   List<Command> look(ClusterImage image, List<Placement> moving, Orders orders, long nowNanos) {
-    int before = startedAtNanos.size();
     startedAtNanos.keySet().removeIf(partition -> !image.isMoving(image.placement(partition)));
-    completed += before - startedAtNanos.size();
     arrivedAtNanos
         .keySet()
         .removeIf(partition ->
@@ -52,10 +49,6 @@ final class Moves {
 
   boolean isEmpty() {
     return startedAtNanos.isEmpty();
-  }
-
-  long completed() {
-    return completed;
   }
 
   long oldestNanos(long nowNanos) {

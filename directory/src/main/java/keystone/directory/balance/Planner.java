@@ -166,7 +166,8 @@ public final class Planner {
           standing == Standing.DOWN
               || ((standing == Standing.SLOW || standing == Standing.MAINTAINED)
                   && !holds(node, placement));
-      if (standing == Standing.LEAVING || (away && cannotWait(placement))) {
+      boolean spared = standing == Standing.MAINTAINED && willResumeWithout(node, placement);
+      if (standing == Standing.LEAVING || (away && cannotWait(placement) && !spared)) {
         relocate(placement, node, replacementFor(node, placement));
         return;
       }
@@ -180,6 +181,15 @@ public final class Planner {
         }
       }
     }
+  }
+
+  /**
+   * Whether writes wait only for another target's join or replacement. That is as quick as
+   * replacing this one, which would put two copies in one zone.
+   */
+  private boolean willResumeWithout(int node, Placement placement) {
+    return holdsWritesUp(placement)
+        && without(node, placement).stream().noneMatch(other -> image.node(other).isBenched());
   }
 
   /** With all of its copies live, the absent node was only a move's destination. */

@@ -8,12 +8,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
+import keystone.runtime.Loop;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogEnds;
@@ -22,10 +26,12 @@ import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.TickReply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's work that no reply has answered yet. Every tick of work carries all of it, so the
- * reply to a tick settles whatever had been added when that tick was sent.
+ * reply to a tick settles whatever had been added when that tick was sent. Ticks with a piece of a
+ * large command come in between, and settle nothing.
  */
 final class Outbox {
   private record Commit(
@@ -43,9 +49,16 @@ final class Outbox {
   static final class Submitted {
     private final Consumer<CommandResult> done;
     private SessionCommand command;
+    private final Runnable progressed;
     private int bytes;
+    private @Nullable Upload upload;
 
     Submitted(SessionCommand command, Consumer<CommandResult> done) {
+      this(command, done, () -> {});
+    }
+
+    Submitted(SessionCommand command, Consumer<CommandResult> done, Runnable progressed) {
+      this.progressed = progressed;
       this.command = command;
       this.done = done;
       ByteWriter encoded = ByteWriter.forMeasuring();
@@ -56,6 +69,7 @@ final class Outbox {
     void abandon() {
       command = new SessionCommand.Skip();
       bytes = 0;
+      upload = null;
     }
   }
 
@@ -67,6 +81,9 @@ final class Outbox {
 
   /** By index, the values that no command holds yet. Those of a tick's commits share one. */
   private final Map<Integer, LongArrayList> values = new TreeMap<>();
+
+  /** The unanswered ticks that carried only a piece. */
+  private final NavigableSet<Long> pieceTicks = new TreeSet<>();
 
   private long firstCommand;
 
@@ -133,10 +150,11 @@ final class Outbox {
     return commits.size() + commands.size();
   }
 
+  /** Of the commands that the leader lacks. */
   long commandBytes() {
     long bytes = 0;
     for (Submitted submitted : commands) {
-      bytes += submitted.bytes;
+      bytes += submitted.upload != null && submitted.upload.isDone() ? 0 : submitted.bytes;
     }
     return bytes;
   }
@@ -161,6 +179,47 @@ final class Outbox {
     return ends.build();
   }
 
+  /** What must reach the leader before any more work can go, if anything (W17). */
+  SessionCommand.@Nullable Piece piece(long tick, boolean mayBeOnItsWay, Loop loop) {
+    long number = firstCommand;
+    for (Submitted submitted : commands) {
+      if (submitted.upload == null
+          && submitted.bytes > Upload.FIRST_PIECE_BYTES
+          && loop.level().has(Level.SECOND)) {
+        submitted.upload = new Upload(submitted.command, loop.level().number());
+      }
+      if (submitted.upload != null && !submitted.upload.isDone()) {
+        pieceTicks.add(tick);
+        return submitted.upload.piece(number, tick, mayBeOnItsWay, loop.nowNanos());
+      }
+      number++;
+    }
+    return null;
+  }
+
+  /** Only one leader has the pieces, and only for one session. */
+  void restartUploads() {
+    for (Submitted submitted : commands) {
+      if (submitted.upload != null) {
+        submitted.upload.restart();
+      }
+    }
+  }
+
+  /** Returns false, having done nothing, if the tick carried the work itself. */
+  boolean settlePiece(long tick, long nowNanos) {
+    pieceTicks.headSet(tick).clear();
+    if (!pieceTicks.remove(tick)) {
+      return false;
+    }
+    for (Submitted submitted : commands) {
+      if (submitted.upload != null && submitted.upload.answered(tick, nowNanos)) {
+        submitted.progressed.run();
+      }
+    }
+    return true;
+  }
+
   SessionWork work() {
     values.forEach((index, written) -> list(new Listing(index, written.toLongArray())));
     values.clear();
@@ -181,7 +240,10 @@ final class Outbox {
         groups,
         SequenceSet.of(finished.stream().mapToLong(Finished::sequence).toArray()),
         firstCommand,
-        commands.stream().map(submitted -> submitted.command).toList());
+        commands.stream()
+            .map(submitted ->
+                submitted.upload == null ? submitted.command : submitted.upload.standIn())
+            .toList());
   }
 
   /**
@@ -213,6 +275,7 @@ final class Outbox {
     KnownDecisions decisions = KnownDecisions.NONE.with(reply.decisions());
     boolean known = reply.standing() == TickReply.Standing.EXPIRED;
     deliverResults(reply);
+    restartUploads();
     for (Submitted submitted : commands) {
       boolean cannotRepeat =
           submitted.command instanceof SessionCommand.Setting

@@ -25,6 +25,7 @@ import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.RecentListings;
+import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
@@ -85,6 +86,12 @@ public final class ProxySession {
   private List<Long> pins = List.of();
   private long ticksSent;
   private long tripMicros;
+
+  /**
+   * It is 0 once the leader has answered that one, and so the last piece has arrived or is lost.
+   */
+  private long versionTickBehindPiece;
+
   private int proxies = 1;
   private boolean refused;
   private boolean closed;
@@ -203,7 +210,13 @@ public final class ProxySession {
    * @return what a caller that tires of waiting runs, so that the command is not sent again
    */
   public Runnable submit(SessionCommand command, Consumer<CommandResult> done) {
-    Outbox.Submitted submitted = new Outbox.Submitted(command, done);
+    return submit(command, done, () -> {});
+  }
+
+  /** The same, and tells of each piece of a large command that has arrived. */
+  public Runnable submit(
+      SessionCommand command, Consumer<CommandResult> done, Runnable progressed) {
+    Outbox.Submitted submitted = new Outbox.Submitted(command, done, progressed);
     outbox.addCommand(submitted);
     work.plan();
     return submitted::abandon;
@@ -264,8 +277,21 @@ public final class ProxySession {
       if (work.isLate() && !versions.inFlight()) {
         versions.plan();
       }
-      link.send(tick(work, outbox.work()));
+      SessionCommand.Piece piece = outbox.piece(work.next(), versionTickBehindPiece != 0, loop);
+      if (piece == null) {
+        link.send(tick(work, outbox.work()));
+      } else {
+        send(piece);
+      }
     }
+  }
+
+  private void send(SessionCommand.Piece piece) {
+    if (piece.bytes().length > 0) {
+      versionTickBehindPiece = versions.next();
+    }
+    SessionWork alone = new SessionWork(List.of(), SequenceSet.EMPTY, 0, List.of(piece));
+    link.send(tick(work, alone));
   }
 
   private Tick tick(TickLane lane, SessionWork carried) {
@@ -348,9 +374,15 @@ public final class ProxySession {
     }
     if (lane.equals(versions)) {
       gap.noteRoundTrip(versions.ageNanos(number));
+      if (number >= versionTickBehindPiece && !link.isForwarding()) {
+        versionTickBehindPiece = 0;
+      }
     }
     boolean newLeader = reply.deadline().term() != deadline.term();
     deadline = reply.deadline();
+    if (newLeader) {
+      outbox.restartUploads();
+    }
 
     if (reply.standing() == TickReply.Standing.LIVE) {
       advance(reply, number);
@@ -391,7 +423,9 @@ public final class ProxySession {
     }
     ReadVersion current = latest;
     if (!Tick.isForVersion(reply.number())) {
-      outbox.settle(reply, current.decisions(), current.image().catalog().fenceVersion());
+      if (!outbox.settlePiece(reply.number(), loop.nowNanos())) {
+        outbox.settle(reply, current.decisions(), current.image().catalog().fenceVersion());
+      }
       return;
     }
     tripMicros = NANOSECONDS.toMicros(versions.ageNanos(number));

@@ -140,6 +140,11 @@ final class TickLink implements Receiver {
     return leaderSeat != null && followersToAsk().size() < leaderSeat.othersNeeded();
   }
 
+  /** Whether replies come only by way of a follower, if at all. */
+  boolean isForwarding() {
+    return directReply.isOverdue();
+  }
+
   void send(Tick tick) {
     if (clusterId != tick.witness().clusterId()) {
       // Until now any directory's term has counted.

@@ -73,6 +73,14 @@ final class AdminService {
       from.send(new AdminReply(request.id(), office, "", status()));
       return;
     }
+    if (request.command() instanceof AdminCommand.Finalize) {
+      memberLevels.refresh(() -> serve(from, request, true));
+    } else {
+      serve(from, request, changes);
+    }
+  }
+
+  private void serve(Peer from, AdminRequest request, boolean changes) {
     String earlier = answered.get(request.id());
     String error = earlier != null ? earlier : propose(request.command());
     rounds.afterNext(succeeded -> {
@@ -106,7 +114,7 @@ final class AdminService {
         detector.allHeard(),
         balancer.isBalanced(),
         state.churnPercent(),
-        balancer.movesCompleted(),
+        state.movesCompleted(),
         balancer.oldestMoveMillis(),
         balancer.partitionBytes(),
         stalledJobs.get(),

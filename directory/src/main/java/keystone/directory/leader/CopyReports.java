@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
@@ -72,7 +73,7 @@ final class CopyReports {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
-    inherited = new InheritedCopies(loop, state);
+    inherited = new InheritedCopies(state);
   }
 
   /** Takes a report that names the current epoch. */
@@ -117,10 +118,13 @@ final class CopyReports {
     if (byPartition.isEmpty()) {
       return;
     }
+    if (inherited.isUnopened() && awaitsInheritedLogs()) {
+      return;
+    }
     Optional<String> lost = inherited.lostWrite();
     if (lost.isPresent()) {
       warn(state.image().placement(0), "stays down, like all others, since " + lost.get());
-    } else if (!inherited.awaitsNodes()) {
+    } else {
       Set<String> disputants = inherited.disputants();
       byPartition
           .entrySet()
@@ -129,6 +133,35 @@ final class CopyReports {
             return !isDisputed(placement, disputants) && recover(placement, entry.getValue());
           });
     }
+  }
+
+  /** Any one of them may hold the only proof that another has lost writes. */
+  private boolean awaitsInheritedLogs() {
+    Set<String> absent = new TreeSet<>();
+    for (Placement placement : state.image().placements()) {
+      placement.inSync().stream()
+          .filter(copy -> !hasShownItsLog(placement.partition(), copy))
+          .forEach(copy -> absent.add(state.image().node(copy.node()).name()));
+    }
+    if (!absent.isEmpty() && byPartition.values().stream().allMatch(this::hasWaited)) {
+      warn(
+          state.image().placement(0),
+          "waits, like all others, for %s, since this is the first start after release 0.2.0 or 0.1.0. Start a node that is lost with an empty folder"
+              .formatted(absent));
+    }
+    return !absent.isEmpty();
+  }
+
+  private boolean hasShownItsLog(int partition, CopyId named) {
+    Reports reports = byPartition.get(partition);
+    PartitionRequest.ReportCopy report = reports == null ? null : reports.byNode.get(named.node());
+    return report != null
+        && state.image().isAlive(report.copy())
+        && (!report.hasCopy() || inherited.hasHistoryOf(partition, named));
+  }
+
+  private boolean hasWaited(Reports reports) {
+    return loop.nowNanos() - reports.lastArrivalNanos >= STRAGGLER_NANOS;
   }
 
   /** A log that is foreign in one partition is so in all, whether or not they show it. */
@@ -164,7 +197,7 @@ final class CopyReports {
       whole += folder == Folder.WHOLE && report.hasCopy() ? 1 : 0;
     }
     reports.allOld = usable.size() == placement.inSync().size() && kept == 0;
-    boolean waited = loop.nowNanos() - reports.lastArrivalNanos >= STRAGGLER_NANOS;
+    boolean waited = hasWaited(reports);
     if (usable.size() < placement.inSync().size() && !(withCopy >= 2 && waited && whole > 0)) {
       if (waited && usable.size() >= 2) {
         warn(placement, "waits for its other nodes, since those that are back may lack writes");

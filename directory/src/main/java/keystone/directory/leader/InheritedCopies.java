@@ -1,7 +1,5 @@
 package keystone.directory.leader;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -11,7 +9,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import keystone.directory.state.DirectoryState;
-import keystone.runtime.Loop;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest.ReportHistory;
 
@@ -21,10 +18,6 @@ import keystone.wire.directory.PartitionRequest.ReportHistory;
  * remembers (P7).
  */
 final class InheritedCopies {
-  /** Nodes that stay away for longer do not hold back the partitions of the others. */
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
-
-  private final Loop loop;
   private final DirectoryState state;
   private final Map<Integer, Map<Integer, ReportHistory>> byPartition = new TreeMap<>();
 
@@ -34,10 +27,7 @@ final class InheritedCopies {
    */
   private final Set<Integer> foreignIncarnations = new TreeSet<>();
 
-  private long firstHeardNanos;
-
-  InheritedCopies(Loop loop, DirectoryState state) {
-    this.loop = loop;
+  InheritedCopies(DirectoryState state) {
     this.state = state;
   }
 
@@ -47,7 +37,6 @@ final class InheritedCopies {
     if (named == null || !isInherited(named)) {
       return;
     }
-    firstHeardNanos = byPartition.isEmpty() ? loop.nowNanos() : firstHeardNanos;
     byPartition
         .computeIfAbsent(report.partition(), _ -> new TreeMap<>())
         .put(report.copy().node(), report);
@@ -86,7 +75,8 @@ final class InheritedCopies {
 
   /**
    * Why no partition may come back: the logs lack a committed write. Once one has come back, it no
-   * longer reports, and the write or the proof of it may be one that only it holds.
+   * longer reports, and the write or the proof of it may be one that only it holds. Ask when every
+   * member has reported.
    */
   Optional<String> lostWrite() {
     if (!isUnopened()) {
@@ -95,7 +85,9 @@ final class InheritedCopies {
     Map<Integer, List<ReportHistory>> reports = new TreeMap<>();
     byPartition.keySet().forEach(partition -> reports.put(partition, currentOf(partition)));
     List<ReportHistory> all = reports.values().stream().flatMap(List::stream).toList();
-    Optional<Long> unlogged = areAllBack() ? unloggedCommit(all) : Optional.empty();
+    // A partition that has no log left stays down by itself, and any commit may have been its own.
+    Optional<Long> unlogged =
+        reports.containsValue(List.of()) ? Optional.empty() : unloggedCommit(all);
     if (unlogged.isPresent()) {
       return Optional.of(
           "no node's log has the write that was committed at version " + unlogged.get());
@@ -118,12 +110,8 @@ final class InheritedCopies {
     return missing.tailSet(listedAfterVersion, false).reversed().stream().findFirst();
   }
 
-  /** Whether a node that is about to start may yet show that. */
-  boolean awaitsNodes() {
-    return isUnopened() && !areAllBack() && loop.nowNanos() - firstHeardNanos < PATIENCE_NANOS;
-  }
-
-  private boolean isUnopened() {
+  /** Whether this is the first start after such a release, and no partition has come back. */
+  boolean isUnopened() {
     return !byPartition.isEmpty()
         && state.image().placements().stream()
             .flatMap(placement -> placement.inSync().stream())
@@ -138,9 +126,8 @@ final class InheritedCopies {
                 log.version() < half.version() && !log.pending().contains(half.transaction()));
   }
 
-  private boolean areAllBack() {
-    return state.image().placements().stream()
-        .allMatch(at -> currentOf(at.partition()).size() == at.inSync().size());
+  boolean hasHistoryOf(int partition, CopyId copy) {
+    return currentOf(partition).stream().anyMatch(report -> report.copy().node() == copy.node());
   }
 
   private List<ReportHistory> currentOf(int partition) {

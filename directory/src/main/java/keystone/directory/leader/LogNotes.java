@@ -2,7 +2,6 @@ package keystone.directory.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.BitSet;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.EndsByIncarnation;
@@ -23,10 +22,9 @@ final class LogNotes {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
-  private final EndsByIncarnation heard = new EndsByIncarnation();
 
-  /** The processes heard of since the last note. */
-  private final BitSet unnoted = new BitSet();
+  /** What has been heard since the last note, and is past what the log had then. */
+  private final EndsByIncarnation unnoted = new EndsByIncarnation();
 
   private long notedAtNanos;
 
@@ -68,34 +66,25 @@ final class LogNotes {
   }
 
   private void logUnnoted() {
-    if (firstRisen(0) >= 0) {
+    if (unnoted.size() > 0) {
       rounds.openWith(this::takeNote);
     }
   }
 
   private Command takeNote() {
     notedAtNanos = loop.nowNanos();
-    LogEnds.Builder risen = new LogEnds.Builder(unnoted.cardinality());
-    for (int each = firstRisen(0); each >= 0; each = firstRisen(each + 1)) {
-      risen.add(each, heard.get(each));
-    }
+    LogEnds.Builder risen = new LogEnds.Builder(unnoted.size());
+    unnoted.incarnations().forEach(each -> risen.add(each, unnoted.get(each)));
     unnoted.clear();
     return new Command.NoteLogPositions(risen.build());
   }
 
   /** An entry on its way may fail, so only what has been applied counts as noted. */
-  private int firstRisen(int fromIncarnation) {
-    int each = unnoted.nextSetBit(fromIncarnation);
-    while (each >= 0 && heard.get(each) <= state.logPositions().of(each)) {
-      each = unnoted.nextSetBit(each + 1);
-    }
-    return each;
-  }
-
   private void add(int incarnation, long end) {
-    if (incarnation > 0 && incarnation <= state.nodes().lastIncarnation()) {
-      heard.raise(incarnation, end);
-      unnoted.set(incarnation);
+    if (incarnation > 0
+        && incarnation <= state.nodes().lastIncarnation()
+        && end > state.logPositions().of(incarnation)) {
+      unnoted.raise(incarnation, end);
     }
   }
 }

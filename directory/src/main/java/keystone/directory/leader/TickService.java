@@ -19,6 +19,8 @@ import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.RecentListings;
 import keystone.wire.directory.Seat;
+import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import keystone.wire.health.Laggards;
@@ -38,6 +40,7 @@ final class TickService {
 
   private static final class Watch {
     final Patience patience;
+    final Uploads uploads = new Uploads();
     @Nullable Peer peer;
     boolean heard;
     boolean serving;
@@ -106,18 +109,18 @@ final class TickService {
       return;
     }
     logNotes.logNow(tick.replicated());
-    boolean inTime = true;
+    boolean taken = true;
     if (tick.session() == 0) {
       rounds.propose(
           new Command.OpenSession(tick.nonce(), tick.boltAddress(), tick.witness().levels()));
     } else if (!tick.work().isEmpty()) {
-      inTime = deadlines.propose(new Command.Work(tick.session(), tick.work()), tick.deadline());
+      taken = takeWork(tick);
     }
     if (tick.closing()) {
       rounds.propose(new Command.ExpireSession(tick.session()));
     }
     heard(from, tick, state.sessions().get(tick.session()));
-    if (!inTime) {
+    if (!taken) {
       return;
     }
     ReplicatedLog.Completion answer =
@@ -133,6 +136,18 @@ final class TickService {
     } else {
       rounds.afterConfirmation(answer);
     }
+  }
+
+  private boolean takeWork(Tick tick) {
+    Session session = state.sessions().get(tick.session());
+    Uploads uploads = session != null && session.isLive() ? watch(session).uploads : new Uploads();
+    List<SessionCommand> commands = tick.work().commands();
+    if (commands.size() == 1 && commands.getFirst() instanceof SessionCommand.Piece piece) {
+      return uploads.add(piece);
+    }
+    SessionWork work = uploads.complete(tick.work());
+    return work != null
+        && deadlines.propose(new Command.Work(tick.session(), work), tick.deadline());
   }
 
   /**

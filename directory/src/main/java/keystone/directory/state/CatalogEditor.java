@@ -309,8 +309,10 @@ final class CatalogEditor {
     labels = backup.labels();
     types = backup.types();
     properties = backup.properties();
+    keys.clear();
     keys.addAll(backup.keys());
     times.adopt(backup);
+    indexes.clear();
     indexes.addAll(backup.indexes());
     uniques.adopt(backup);
     if (!feed.isOn()) {

@@ -173,6 +173,18 @@ public final class DirectoryState {
     return recentCommits;
   }
 
+  /** Whether all copies are still those of a release that logged no positions (P7). */
+  public boolean isInherited() {
+    for (Placement placement : placements.all()) {
+      for (CopyId copy : placement.inSync()) {
+        if (logPositions.of(copy.incarnation()) > 0) {
+          return false;
+        }
+      }
+    }
+    return !placements.all().isEmpty();
+  }
+
   void setRecentCommits(RecentCommits found) {
     recentCommits = found;
   }
@@ -196,6 +208,10 @@ public final class DirectoryState {
   /** How many nodes must register before the partitions are first placed. */
   public int expectedNodes() {
     return expectedNodes;
+  }
+
+  public long movesCompleted() {
+    return placements.movesCompleted;
   }
 
   public double churnPercent() {
@@ -425,6 +441,9 @@ public final class DirectoryState {
     if (!work.commits().isEmpty() || !work.commands().isEmpty()) {
       recentCommits.noteRequest(version);
     }
+    if (recentCommits.isLong() && !isInherited()) {
+      recentCommits.keepOnlyLatest();
+    }
     for (SessionWork.Commits commits : work.commits()) {
       if (commits.fenceVersion() == catalog.fenceVersion()) {
         session.commit(commits.sequences().minus(TiedCommits.in(work, session)), version);
@@ -446,6 +465,8 @@ public final class DirectoryState {
       switch (command) {
         case SessionCommand.LeaseIds(long count) -> value = lease(count);
         case SessionCommand.Skip() -> {}
+        case SessionCommand.OfUpload _ ->
+            throw new KeystoneException(ErrorCode.INTERNAL, "A part of an upload is no command");
         case SessionCommand.Requirement needed -> {
           if (!needed.holdsIn(catalog)) {
             throw new KeystoneException(
@@ -502,6 +523,10 @@ public final class DirectoryState {
         case SessionCommand.PublishUnique(int id) -> edit(editor -> editor.publishUnique(id));
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
+          value = session;
+        }
+        case SessionCommand.AdoptAgain(SessionCommand.AdoptCatalog adoption) -> {
+          adoptAgain(session, adoption);
           value = session;
         }
         case SessionCommand.CreateIndex index -> {
@@ -575,6 +600,22 @@ public final class DirectoryState {
       throw new KeystoneException(
           ErrorCode.ARGUMENT, "The cluster has been written to. Restore into a new one");
     }
+    takeCatalog(session, backup);
+  }
+
+  /** New ids keep what a pass has done on the empty graph from counting for the restored one. */
+  private void adoptAgain(long session, SessionCommand.AdoptCatalog backup) {
+    if (!backup.catalog().continues(catalog)) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT, "The cluster has another graph's names. Restore into a new one");
+    }
+    int lastGivenId = lastIndexId;
+    takeCatalog(session, backup);
+    lastIndexId = Math.max(lastIndexId, lastGivenId);
+    edit(editor -> editor.uniques().renumberUnfinished(() -> ++lastIndexId));
+  }
+
+  private void takeCatalog(long session, SessionCommand.AdoptCatalog backup) {
     edit(editor -> editor.adopt(session, backup.catalog()));
     nextId = Math.max(nextId, backup.firstId());
     lastIndexId =
@@ -638,6 +679,7 @@ public final class DirectoryState {
     if (out.has(Level.SECOND)) {
       out.writeVarInt(lastInheritedId);
       cutoffs.write(out);
+      out.writeVarLong(placements.movesCompleted);
     }
     return out.toArray();
   }
@@ -688,6 +730,7 @@ public final class DirectoryState {
     if (in.has(Level.SECOND)) {
       state.lastInheritedId = in.readVarInt();
       state.cutoffs = CutoffLog.read(in);
+      state.placements.movesCompleted = in.readVarLong();
     }
 
     return state;

@@ -1,34 +1,40 @@
 package keystone.directory.state;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/**
- * The highest position known of each process's log, or 0. The leader of a wide cluster raises
- * millions a second, so this is an array, although that takes eight bytes for each time that a
- * storage process has ever started.
- */
+/** The highest position known of each process's log, or 0. */
 public final class EndsByIncarnation {
-  private long[] ends = new long[0];
+  private final Int2LongMap ends = new Int2LongOpenHashMap();
 
   public long get(int incarnation) {
-    return incarnation >= 0 && incarnation < ends.length ? ends[incarnation] : 0;
+    return ends.get(incarnation);
   }
 
-  /** Takes only an incarnation that has been handed out. */
   public void raise(int incarnation, long end) {
-    if (incarnation >= ends.length) {
-      ends = Arrays.copyOf(ends, 2 * incarnation + 1);
+    if (end > ends.get(incarnation)) {
+      ends.put(incarnation, end);
     }
-    ends[incarnation] = Math.max(ends[incarnation], end);
   }
 
   void forget(int incarnation) {
-    ends[incarnation] = 0;
+    ends.remove(incarnation);
   }
 
-  /** Those that have a position, in rising order. */
-  IntStream incarnations() {
-    return IntStream.range(0, ends.length).filter(incarnation -> ends[incarnation] > 0);
+  /** A copy of those that have a position, in rising order. */
+  public IntStream incarnations() {
+    int[] all = ends.keySet().toIntArray();
+    Arrays.sort(all);
+    return Arrays.stream(all);
+  }
+
+  public int size() {
+    return ends.size();
+  }
+
+  public void clear() {
+    ends.clear();
   }
 }

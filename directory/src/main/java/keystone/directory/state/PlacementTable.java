@@ -26,6 +26,9 @@ final class PlacementTable {
   private List<Placement> replaced = new ArrayList<>();
   private @Nullable List<Placement> published;
 
+  /** It decides nothing, and members may differ in what they counted before level 2. */
+  long movesCompleted;
+
   PlacementTable(NodeTable nodes, List<Placement> placements) {
     this.nodes = nodes;
     this.placements = new ArrayList<>(placements);
@@ -143,6 +146,7 @@ final class PlacementTable {
       // A new first target warms its caches, and leads only when the targets are given again.
       boolean stays = changed && arrived.contains(old.primary());
       CopyId primary = stays ? old.primary() : requireNonNull(old.copyOn(targets.getFirst()));
+      movesCompleted += alive(old.inSync()).size() > arrived.size() ? 1 : 0;
       replaceIfChanged(old, ledBy(primary, arrived), version);
     }
   }

@@ -47,16 +47,26 @@ public final class RecentCommits {
 
   void noteRequest(long version) {
     requested.add(version);
-    if (requested.size() > KEPT) {
-      knownAfterVersion = requested.removeFirst();
-    }
   }
 
   /** Ignores 0, which stands for no commit. */
-  void noteFinished(long version) {
-    if (version > 0 && finished.add(version) && finished.size() > KEPT) {
+  public void noteFinished(long version) {
+    if (version > 0) {
+      finished.add(version);
+    }
+  }
+
+  void keepOnlyLatest() {
+    while (requested.size() > KEPT) {
+      knownAfterVersion = requested.removeFirst();
+    }
+    while (finished.size() > KEPT) {
       finished.removeFirst();
     }
+  }
+
+  boolean isLong() {
+    return Math.max(requested.size(), finished.size()) > KEPT;
   }
 
   static RecentCommits read(ByteReader in) {

@@ -72,6 +72,7 @@ final class TimeProperties {
   }
 
   void adopt(Catalog backup) {
+    times.clear();
     for (TimeProperty time : backup.timeProperties()) {
       times.add(time.with(time.retention(), time.cutoffs().restartedAt(version)));
     }

@@ -205,7 +205,15 @@ final class Uniques {
     }
   }
 
+  void renumberUnfinished(IntSupplier newIds) {
+    all.replaceAll(unique ->
+        unique.isReady() && !unique.needsCheck()
+            ? unique
+            : unique.anew(newIds.getAsInt(), unique.entryLabel(), unique.state()));
+  }
+
   void adopt(Catalog backup) {
+    all.clear();
     backup.uniques().forEach(unique -> all.add(released(unique)));
   }
 

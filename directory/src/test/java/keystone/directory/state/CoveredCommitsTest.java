@@ -97,6 +97,29 @@ final class CoveredCommitsTest {
     finish(2);
   }
 
+  @Test
+  void allAreFoundHoweverManyFollow() {
+    for (long sequence = 2; sequence <= 300; sequence++) {
+      lastCommit = commit(sequence, 0);
+      finish(sequence);
+    }
+    assertThat(CoveredCommits.in(log, state).finishedVersions()).hasSize(300);
+  }
+
+  /** So once its log is gone, an earlier release's directory cannot show that a write was lost. */
+  @Test
+  void theRestOfASnapshotIsTheSameAfterACommitAsAfterAnAbort() {
+    DirectoryState aborted = DirectoryState.restore(state.snapshot());
+    lastCommit = commit(2, 0);
+    finish(2);
+    aborted.apply(lastCommit, EntryFormat.encode(Level.NEWEST, List.of()));
+    aborted.apply(log.lastKey(), log.lastEntry().getValue());
+
+    aborted.recentCommits().forgetThrough(log.lastKey());
+    state.recentCommits().forgetThrough(log.lastKey());
+    assertThat(aborted.snapshot()).isEqualTo(state.snapshot());
+  }
+
   private long closeFence() {
     return work(List.of(), SequenceSet.EMPTY, List.of(new SessionCommand.CloseFence(LABEL, LABEL)));
   }

@@ -150,6 +150,14 @@ public record Catalog(
     return labels.names().size() > 1 || !types.names().isEmpty() || !properties.names().isEmpty();
   }
 
+  /** Whether every name and id of another catalog means the same in this one. */
+  public boolean continues(Catalog other) {
+    return (idSecret == 0 || idSecret == other.idSecret)
+        && Collections.indexOfSubList(labels.names(), other.labels.names()) == 0
+        && Collections.indexOfSubList(types.names(), other.types.names()) == 0
+        && Collections.indexOfSubList(properties.names(), other.properties.names()) == 0;
+  }
+
   /** A fence around every label, type and entry. */
   public Fence fenceOfAll(long session) {
     return new Fence(

@@ -227,7 +227,9 @@ public final class DirectoryAccess {
         };
     // Only the home loop touches it.
     List<Runnable> abandon = new ArrayList<>(1);
-    toHome.send(() -> abandon.add(hub.session().submit(command, given -> answer(done, given))));
+    Runnable progressed = () -> fromHome.send(lifeline::noteProgress);
+    toHome.send(
+        () -> abandon.add(hub.session().submit(command, given -> answer(done, given), progressed)));
     try {
       lifeline.awaitCluster(() -> !result.isEmpty(), "the directory to answer");
     } catch (RuntimeException e) {

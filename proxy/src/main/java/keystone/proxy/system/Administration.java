@@ -282,6 +282,12 @@ public final class Administration implements Transactor, AutoCloseable {
         change(new SessionCommand.AdoptCatalog(backup.withoutSlicesDone(), firstId)).value());
   }
 
+  /** The same, for an empty cluster that has the catalog of an unfinished restore. */
+  public Catalog.Fence adoptCatalogAgain(Catalog backup, long firstId) {
+    var adoption = new SessionCommand.AdoptCatalog(backup.withoutSlicesDone(), firstId);
+    return backup.fenceOfAll(change(new SessionCommand.AdoptAgain(adoption)).value());
+  }
+
   public void setTimeProperty(String type, String property, long recentWindow) {
 
     Catalog catalog = createTokens(List.of(), List.of(type), List.of(property));

@@ -2,12 +2,11 @@ package keystone.sim.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -16,7 +15,9 @@ import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.bulk.backup.PointChoice;
+import keystone.model.VertexId;
 import keystone.model.access.AccessPolicy;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Unique;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
@@ -24,7 +25,6 @@ import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,9 +102,7 @@ final class RestoreTest {
     assertThat(target.history().inheritance().clusters()).isEmpty();
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
   @Test
-  @Tag("known-issue")
   void alsoIfAConstraintWasBeingBuilt() {
     source.run("UNWIND range(1, 200) AS n CREATE (:Person {name: 'p' + n})");
     source.start("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.name IS UNIQUE");
@@ -115,30 +113,74 @@ final class RestoreTest {
     dieBefore("history/heirs/.*");
     target.until(() -> target.catalog().uniques().stream().allMatch(Unique::isReady));
 
-    Throwable refusal = catchThrowable(() -> target.restoreInPlace(bucket, latest));
+    target.restoreInPlace(bucket, latest);
 
-    if (refusal != null) {
-      assertThat(refusal).hasMessageContaining("schema has changed since");
-    }
-    assumeTrue(refusal == null, "Known issue: the restore needs another new cluster");
     assertThat(target.run(NAMES)).hasSize(201);
+    target.until(() -> target.catalog().uniques().stream().allMatch(Unique::isReady));
+    assertThatThrownBy(() -> target.run("CREATE (:Person {name: 'Ada'})"))
+        .hasMessageContaining("already exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfAVertexWasLockedForItsDelete(boolean aProxyOpensIt) {
+    source.killProxy();
+    int person = source.catalog().labels().token("Person");
+    long digest = CatalogLock.digestsOf(List.of(VertexId.of(person, 1))).getFirst();
+    source.lockVertex(digest);
+    awaitArchive();
+    if (!aProxyOpensIt) {
+      target.killProxy();
+    }
+    dieBefore("history/heirs/.*");
+    if (aProxyOpensIt) {
+      target.until(() -> target.catalog().locks().isEmpty());
+      target.killProxy();
+    }
+
+    target.restoreInPlace(bucket, latest);
+
+    assertThat(target.objectsInUse()).isNotEmpty();
+    assertThat(target.catalog().locks()).flatMap(CatalogLock::digests).containsExactly(digest);
   }
 
   @Test
-  @Tag("known-issue")
-  void alsoIfTheLatestTimeHasMovedOn() {
-    source.run("CALL keystone.checkpoint('once the latest')");
+  void aCopyOfWhatWasThenTheLatestIsFinished() {
+    BlobStore fatal = fatalAt("history/restores/.*/[1-9][0-9]*");
+    assertThatThrownBy(() -> target.restoreByCopy(bucket, fatal, latest)).hasMessage("killed");
     source.run("CREATE (:Person {name: 'Bo'})");
+    awaitArchive();
+
+    assertThatThrownBy(() -> target.restoreInPlace(bucket, latest))
+        .hasMessageContaining("of another time");
+    target.restoreByCopy(bucket, latest);
+
+    assertThat(target.run(NAMES)).containsExactly("Ada");
+  }
+
+  @Test
+  void anUnfinishedBackupIsCalledSo() {
+    MemoryBlobStore backups = new MemoryBlobStore(Runnable::run);
+    source.backUp(backups, "monday", 1_000, 1);
+
+    assertThatThrownBy(() -> target.restoreByCopy(backups, latest))
+        .hasMessageContaining("only an unfinished backup");
+  }
+
+  @Test
+  void alsoIfTheLatestTimeHasMovedOn() {
+    source.run("CREATE INDEX gone FOR (p:Person) ON (p.name)");
+    source.run("CALL keystone.checkpoint('once the latest')");
+    source.run("DROP INDEX gone");
+    source.run("CREATE (:Person {name: 'Bo', age: 7})");
     awaitArchive();
     dieBefore("history/heirs/.*", new PointChoice(Instant.MAX, "once the latest", source.id()));
 
-    Throwable refusal = catchThrowable(() -> target.restoreInPlace(bucket, latest));
+    target.restoreInPlace(bucket, latest);
 
-    if (refusal != null) {
-      assertThat(refusal).hasMessageContaining("has been written to");
-    }
-    assumeTrue(refusal == null, "Known issue: the restore wants the very same version");
-    assertThat(target.run(NAMES)).contains("Ada");
+    assertThat(target.run(NAMES)).containsExactlyInAnyOrder("Ada", "Bo");
+    assertThat(target.run("MATCH (p {age: 7}) RETURN p.name")).containsExactly("Bo");
+    assertThat(target.catalog().indexes()).isEmpty();
   }
 
   @Test
@@ -225,17 +267,19 @@ final class RestoreTest {
   }
 
   private void dieBefore(String upload, PointChoice choice) {
-    BlobStore fatal =
-        new ForwardingBlobStore(bucket) {
-          @Override
-          public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
-            if (name.matches(upload)) {
-              throw new IllegalStateException("killed");
-            }
-            return super.put(name, content, priority);
-          }
-        };
-    assertThatThrownBy(() -> target.restoreInPlace(fatal, choice)).hasMessage("killed");
+    assertThatThrownBy(() -> target.restoreInPlace(fatalAt(upload), choice)).hasMessage("killed");
+  }
+
+  private BlobStore fatalAt(String upload) {
+    return new ForwardingBlobStore(bucket) {
+      @Override
+      public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
+        if (name.matches(upload)) {
+          throw new IllegalStateException("killed");
+        }
+        return super.put(name, content, priority);
+      }
+    };
   }
 
   private void awaitArchive() {

@@ -43,6 +43,7 @@ import keystone.store.StoreSettings;
 import keystone.store.history.RestorePoint;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.OwnerRecord;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
@@ -107,6 +108,13 @@ final class Site {
     proxy.start(() -> proxy.run(statement, Map.of()));
   }
 
+  /** As a staged delete does first. */
+  void lockVertex(long digest) {
+    command(session ->
+        session.call(
+            cluster -> cluster.change(new SessionCommand.CloseVertices(7, List.of(digest)))));
+  }
+
   void killProxy() {
     cluster.proxies().getFirst().kill();
   }
@@ -148,10 +156,12 @@ final class Site {
   }
 
   void restoreByCopy(BlobStore source, PointChoice choice) {
+    restoreByCopy(source, bucket, choice);
+  }
+
+  void restoreByCopy(BlobStore source, BlobStore view, PointChoice choice) {
     restore(
-        source,
-        choice,
-        (restore, session) -> restore.copyInto(session, bucket, now(session), false));
+        source, choice, (restore, session) -> restore.copyInto(session, view, now(session), false));
   }
 
   /** Takes the cluster's bucket, as the command sees it. */

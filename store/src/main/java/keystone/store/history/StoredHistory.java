@@ -64,6 +64,12 @@ public final class StoredHistory {
     return checkpoints.stream().map(entry -> entry.layout().clusterId()).distinct().toList();
   }
 
+  /** Whether a backup to this bucket has been begun, and its plan is still there. */
+  public boolean hasPlannedBackup() {
+    return Fiber.await(blobs.list(HistoryLayout.NOTICES)).stream()
+        .anyMatch(notice -> !HistoryLayout.isRemoval(notice.name()));
+  }
+
   /** Whether this is, or was, a cluster's own bucket. */
   public boolean hasRunHere(long cluster) {
     return Fiber.await(Markers.hasRunOn(blobs, cluster));
@@ -196,6 +202,16 @@ public final class StoredHistory {
                 .filter(base -> leadsTo(base, end))
                 .findFirst()
                 .map(base -> reach(base, end)));
+  }
+
+  /** The point of an epoch or a checkpoint at a version. */
+  public Optional<RestorePoint> ofVersion(HistoryLayout layout, long version) {
+    return endingAt(layout, version)
+        .or(() ->
+            checkpointsOf(layout.clusterId()).stream()
+                .filter(base -> base.layout().equals(layout) && base.through() == version)
+                .findFirst()
+                .map(base -> reach(base, base)));
   }
 
   /** The latest point that each checkpoint leads to, from the one of this version on. */

@@ -17,7 +17,7 @@ import keystone.wire.Address;
  * @param partitions how many there are, or will be once the expected nodes have registered
  * @param nodesHeard whether this leader has heard from every node that the image calls alive
  * @param balanced whether the balancer has nothing under way and nothing to start
- * @param movesCompleted since this member became leader
+ * @param movesCompleted under any leader
  * @param oldestMoveMillis the age of the oldest move under way, or 0
  * @param partitionBytes each partition's size, as last reported to this leader, or 0
  * @param stalledJobs a sentence for each background job of the directory or a proxy that keeps

@@ -543,11 +543,47 @@ public sealed interface SessionCommand {
     }
   }
 
+  /**
+   * Adopts a catalog in place of one that an unfinished restore has left (A9), from level 2. The
+   * session must have fenced everything, and found no data.
+   */
+  record AdoptAgain(AdoptCatalog adoption) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(33);
+      adoption.catalog().write(out);
+      out.writeVarLong(adoption.firstId());
+    }
+  }
+
   /** Stands in for a command whose caller has given up, since commands are numbered by position. */
   record Skip() implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(21);
+    }
+  }
+
+  /** Belongs to the upload of a large command (W17). From level 2, and never logged. */
+  sealed interface OfUpload extends SessionCommand {}
+
+  /** Some bytes of the command with this number, encoded after their level. */
+  record Piece(long number, int offset, byte[] bytes) implements OfUpload {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(31);
+      out.writeVarLong(number);
+      out.writeVarInt(offset);
+      out.writeBytes(bytes);
+    }
+  }
+
+  /** Stands in for a command whose pieces the leader has. */
+  record Uploaded(int sizeBytes) implements OfUpload {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(32);
+      out.writeVarInt(sizeBytes);
     }
   }
 
@@ -689,6 +725,9 @@ public sealed interface SessionCommand {
       case 22 -> new AbortIfUndecided(TransactionId.read(in));
       case 23 -> new Setting(in.readVarLong(), read(in));
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
+      case 31 -> new Piece(in.readVarLong(), in.readVarInt(), in.readBytes());
+      case 32 -> new Uploaded(in.readVarInt());
+      case 33 -> new AdoptAgain(new AdoptCatalog(Catalog.read(in), in.readVarLong()));
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
       case 51 -> new ListOutliers(Listing.read(in));
       case 52 -> new ListValues(Listing.read(in));

@@ -1,0 +1,36 @@
+# A large command never arrived, `finalize` trusted a silent member, and `take-bucket` gave up
+
+**Found by** earlier checks and their authors (all models), who had recorded them and tried no fix.
+
+## A command that takes over 5 s to arrive
+
+**Cause.** Its tick's deadline (W16) passed on the way, and each resend queued behind it.
+
+**Fix.** It goes ahead in pieces, which have no deadline, and a small tick then applies it (W17). A resend only asks whether the piece has
+arrived, until the answer to a later tick shows that it was lost. Each piece renews its caller's patience.
+
+**What lost.** A longer deadline would delay every "outcome unknown". Logged pieces would survive elections, but commits could overtake the
+commands that they rely on, and snapshots would have to hold them.
+
+**Cost.** A round trip for each doubling above 16 KiB, while the session's commits wait. It needs level 2.
+
+**Test.** `LargeCommandTest`. Its known issue delayed every tick with work by 6 s, whatever its size, which W16 must refuse. The delay is now
+that of half a megabit a second, 8 s for the same command. That failed before the fix.
+
+## A member that is cut off during `finalize`
+
+**Cause.** The leader went by each member's last answer for as long as its connection stood, although it might have been rolled back since.
+
+**Fix.** The leader asks again, and counts only those who answer within a second. `finalize` takes that second longer. A member that is rolled
+back after this answer was rolled back after the command was given, and is refused like any old build. Logging the members' ranges would not
+change that.
+
+**Test.** `FinalizeTest.soMayOneThatHasFallenSilent`, which failed before.
+
+## `admin take-bucket` on an endpoint that throttles
+
+**Cause.** The store tries a read once, and leaves the rest to the scheduler. Markers are read from each endpoint directly, below that.
+
+**Fix.** A hand-over repeats each throttled request for up to two minutes. That covers a restore in place too.
+
+**Test.** `HandOverTest`, which failed before. It was not run against a throttling S3 server.
