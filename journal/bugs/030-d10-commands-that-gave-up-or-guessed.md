@@ -12,7 +12,11 @@ arrived, until the answer to a later tick shows that it was lost. Each piece ren
 **What lost.** A longer deadline would delay every "outcome unknown". Logged pieces would survive elections, but commits could overtake the
 commands that they rely on, and snapshots would have to hold them.
 
-**Cost.** A round trip for each doubling above 16 KiB, while the session's commits wait. It needs level 2.
+**Cost.** A command of over 64 KiB takes a round trip for each doubling from 16 KiB, while the session's commits wait. It needs level 2. At first
+all over 16 KiB did, which made locks last longer, and `WideUpdateTest` failed.
+
+**On real processes.** A restore with a catalog of 0.5 MB ran behind a relay that passed 0.5 Mbit/s towards the members. It had queued 12 MB and
+failed. It now sends 0.58 MB, and takes 17 s.
 
 **Test.** `LargeCommandTest`. Its known issue delayed every tick with work by 6 s, whatever its size, which W16 must refuse. The delay is now
 that of half a megabit a second, 8 s for the same command. That failed before the fix.

@@ -51,6 +51,7 @@ final class Outbox {
     private SessionCommand command;
     private final Runnable progressed;
     private int bytes;
+    private boolean wasSent;
     private @Nullable Upload upload;
 
     Submitted(SessionCommand command, Consumer<CommandResult> done) {
@@ -184,7 +185,8 @@ final class Outbox {
     long number = firstCommand;
     for (Submitted submitted : commands) {
       if (submitted.upload == null
-          && submitted.bytes > Upload.FIRST_PIECE_BYTES
+          && submitted.bytes
+              > (submitted.wasSent ? Upload.FIRST_PIECE_BYTES : Upload.ONCE_WHOLE_BYTES)
           && loop.level().has(Level.SECOND)) {
         submitted.upload = new Upload(submitted.command, loop.level().number());
       }
@@ -223,6 +225,7 @@ final class Outbox {
   SessionWork work() {
     values.forEach((index, written) -> list(new Listing(index, written.toLongArray())));
     values.clear();
+    commands.forEach(submitted -> submitted.wasSent = true);
 
     Map<Long, LongStream.Builder> byFence = new TreeMap<>();
     for (Commit commit : commits) {

@@ -15,6 +15,9 @@ final class Upload {
   /** A quarter of a second at half a megabit. */
   static final int FIRST_PIECE_BYTES = 16 << 10;
 
+  /** Up to this size a command first goes whole, so that a lock takes no more round trips. */
+  static final int ONCE_WHOLE_BYTES = 64 << 10;
+
   /** A piece that is answered sooner is followed by one of twice its size. */
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
 
