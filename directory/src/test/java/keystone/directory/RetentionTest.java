@@ -32,7 +32,7 @@ final class RetentionTest {
 
   @BeforeEach
   void declare() {
-    submit(new SessionCommand.MakeTokens(List.of(), List.of("PAID"), List.of("ts", "other")));
+    makeNames();
     declareAt(trueSeconds());
   }
 
@@ -157,19 +157,34 @@ final class RetentionTest {
     assertThat(cluster.status().stalledJobs()).isEmpty();
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  /**
+   * Two clusters read the same clocks throughout. Those of one were slow and are put right, so it
+   * should catch up. Those of the other leap ahead, so catching up would expire all its live edges.
+   */
   @Test
   @Tag("known-issue")
   void oneThatWasDeclaredUnderSlowClocksRunsOnceTheyAreRight() {
-    Retention slow =
-        Retention.declared(
-            KEPT_SECONDS, Retention.Unit.MILLISECONDS, trueSeconds() - DAYS.toSeconds(2));
-    submit(new SessionCommand.SetRetention(0, 0, slow)).orThrow();
-    cluster.runMillis(5_000);
+    long leapSeconds = DAYS.toSeconds(2);
+    long afterCorrection = new RetentionTest().lagAfterLeap(-leapSeconds, leapSeconds);
+    long afterMistake = new RetentionTest().lagAfterLeap(0, leapSeconds);
+    assertThat(afterMistake).isGreaterThanOrEqualTo(leapSeconds);
     assumeFalse(
-        slow.equals(cluster.image().catalog().timeProperties().getFirst().retention()),
-        "Known issue: clocks that are put right look like a jump, which halts the retention");
-    assertOnTime();
+        afterCorrection == afterMistake,
+        "Known issue: clocks that are put right look like a leap, which halts the retention");
+    assertThat(afterCorrection).isLessThan(KEPT_SECONDS);
+  }
+
+  /** Returns how far the retention ends up behind the clocks. */
+  private long lagAfterLeap(long errorSeconds, long leapSeconds) {
+    setNodesClocks(1_000 * errorSeconds);
+    restartAll(1_000 * errorSeconds);
+    makeNames();
+    declareAt(trueSeconds() + errorSeconds);
+    cluster.runMillis(5_000);
+    setNodesClocks(1_000 * (errorSeconds + leapSeconds));
+    restartAll(1_000 * (errorSeconds + leapSeconds));
+    cluster.runMillis(5_000);
+    return trueSeconds() + errorSeconds + leapSeconds - KEPT_SECONDS - expiry().secondsBefore();
   }
 
   @Test
@@ -203,6 +218,10 @@ final class RetentionTest {
       }
     }
     assertThat(sizes).allMatch(size -> size <= 20);
+  }
+
+  private void makeNames() {
+    submit(new SessionCommand.MakeTokens(List.of(), List.of("PAID"), List.of("ts", "other")));
   }
 
   private void setNodesClocks(long errorMillis) {

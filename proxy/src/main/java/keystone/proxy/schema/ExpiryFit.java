@@ -3,8 +3,8 @@ package keystone.proxy.schema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -59,8 +59,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
 
   /** Nothing refuses other transactions' times until a retention has been committed. */
   void requireStillFit(Retention retention) {
-    // Writers wait meanwhile, so it does not read all of a type whose times are no numbers.
-    refuse(misfitAmong(stored.sample(), retention, () -> false));
+    refuse(misfitAmong(stored.sample(), retention));
   }
 
   /** For a cutoff that leaps. Others are raised every few seconds, and read no edges. */
@@ -75,20 +74,15 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   void requireStillFit(TimeKind kind, TimePoint cutoff) {
-    List<Object> sample = kind.isNumber() ? stored.sample() : List.of();
-    if (!numbersIn(sample).isEmpty()) {
-      requireSameUnit(cutoff.whole(), withCoarserUnits(sample, cutoff.whole()));
+    if (kind.isNumber()) {
+      requireSameUnit(cutoff.whole(), withCoarserUnits(stored.sample(), cutoff.whole()));
     }
   }
 
   /** The sample, and from beyond it a time of each unit that the cutoff would expire whole. */
   private List<Object> withCoarserUnits(List<Object> sample, long cutoff) {
-    return sample.size() < StoredTimes.SAMPLE_SIZE
-        ? sample
-        : Stream.concat(
-                sample.stream(),
-                numbersInUnits(unit -> cutoff / Unit.TOWARDS_NEXT > unit.lastApparent()))
-            .toList();
+    return withNumbersIn(
+        sample, unit -> cutoff / Unit.TOWARDS_NEXT > unit.lastApparent(), Unit::firstApparent);
   }
 
   /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
@@ -110,17 +104,12 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   private Optional<String> misfit(Retention retention, List<Object> sample) {
     return sample.isEmpty() && seemsMisspelt()
         ? Optional.of(noEdgeHas("the property"))
-        : misfitAmong(sample, retention, () -> stored.hasTimeLike(TimeKind.INTEGER));
+        : misfitAmong(sample, retention);
   }
 
-  private Optional<String> misfitAmong(
-      List<Object> sample, Retention retention, BooleanSupplier hasNumberBeyond) {
-    Stream<Object> times = sample.stream();
-    if (sample.size() >= StoredTimes.SAMPLE_SIZE
-        && (!numbersIn(sample).isEmpty() || hasNumberBeyond.getAsBoolean())) {
-      times = Stream.concat(times, numbersInUnits(other -> other != retention.unit()));
-    }
-    return times
+  private Optional<String> misfitAmong(List<Object> sample, Retention retention) {
+    return withNumbersIn(sample, other -> other != retention.unit(), retention::firstMisfitIn)
+        .stream()
         .flatMap(time -> Stream.ofNullable(retention.misfit(time)))
         .map(misfit ->
             "An edge of '%s' has a time in '%s' that %s. "
@@ -128,11 +117,20 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
         .findFirst();
   }
 
-  /** These are sought beyond the sample, since an edge in a coarser unit would be lost. */
-  private Stream<Object> numbersInUnits(Predicate<Unit> sought) {
-    return Arrays.stream(Unit.values())
-        .filter(sought)
-        .flatMap(other -> stored.oneBetween(other.firstApparent(), other.lastApparent()));
+  /**
+   * Adds a number of each sought unit from beyond the sample, where a single edge could be lost.
+   */
+  private List<Object> withNumbersIn(
+      List<Object> sample, Predicate<Unit> sought, ToLongFunction<Unit> first) {
+    if (sample.size() < StoredTimes.SAMPLE_SIZE
+        || (numbersIn(sample).isEmpty() && !stored.hasTimeLike(TimeKind.INTEGER))) {
+      return sample;
+    }
+    Stream<Object> beyond =
+        Arrays.stream(Unit.values())
+            .filter(sought)
+            .flatMap(unit -> stored.oneBetween(first.applyAsLong(unit), unit.lastApparent()));
+    return Stream.concat(sample.stream(), beyond).toList();
   }
 
   private void requireTimeLike(TimeKind kind, List<Object> sample) {

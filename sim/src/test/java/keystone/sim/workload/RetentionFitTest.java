@@ -2,17 +2,17 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import keystone.node.replica.NodeSettings;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retention or a cutoff expires every time that has a meaning, or else it is refused. */
 final class RetentionFitTest {
   private static final String LEFT = "MATCH ()-[e:T]->() RETURN e.n ORDER BY e.n";
+  private static final String COUNT = "MATCH ()-[e:T]->() RETURN count(e)";
   private static final String DECLARED = "CALL keystone.retentions() YIELD keeps RETURN keeps";
 
   private final CalmCluster cluster = new CalmCluster(4);
@@ -72,13 +72,7 @@ final class RetentionFitTest {
   @ParameterizedTest
   @CsvSource({"1, timestamp()", "2, timestamp()", "1, datetime()", "2, datetime()"})
   void oneEdgeInACoarserUnitIsFoundBeyondTheSample(int stray, String usual) {
-    CalmCluster single = new CalmCluster(1);
-    single.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
-    single.run(0, "CREATE (a:A {id: %d})-[:T {ts: timestamp() / 1000}]->(a)".formatted(stray));
-    single.run(
-        0,
-        "CREATE (a:A {id: %d}) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: %s}]->(a)"
-            .formatted(3 - stray, usual));
+    CalmCluster single = withOneAmongMany(stray, "timestamp() / 1000", usual);
     assertThatThrownBy(
             () -> single.run(0, "CALL keystone.expireBefore('T', 'ts', timestamp() - 3600000)"))
         .hasMessageContaining("looks like seconds");
@@ -87,19 +81,46 @@ final class RetentionFitTest {
         .hasMessageContaining("looks like seconds");
   }
 
-  @Test
-  @Tag("known-issue")
-  void soIsOneThatIsWrittenAmongManyDatetimesBeforeTheCommit() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | setRetention('T', 'ts', duration('P1D'), 'milliseconds')
+          2 | setRetention('T', 'ts', duration('P1D'), 'milliseconds')
+          1 | expireBefore('T', 'ts', timestamp() - 3600000)
+          2 | expireBefore('T', 'ts', timestamp() - 3600000)
+          """)
+  void soIsOneThatIsWrittenAmongManyDatetimesBeforeTheCommit(int stray, String call) {
+    CalmCluster single = withOneAmongMany(stray, "timestamp()", "datetime()");
+    OpenTransaction open = OpenTransaction.after(single, "CALL keystone." + call);
+    single.run(0, "MATCH (:A {id: %d})-[e:T]->() SET e.ts = e.ts / 1000".formatted(stray));
+    assertThat(open.commit()).contains("looks like seconds");
+    assertThat(single.run(0, COUNT)).isEqualTo("[15001]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soIsATimeBefore2001ThatTheRetentionWouldKeepInItsOwnUnit(int stray) {
+    String call = "CALL keystone.setRetention('T', 'ts', duration({days: %d}), 'milliseconds')";
+    CalmCluster single =
+        withOneAmongMany(stray, "datetime('1999-06-01T00:00Z').epochSeconds", "timestamp()");
+    assertThatThrownBy(() -> single.run(0, call.formatted(40 * 365)))
+        .hasMessageContaining("looks like seconds");
+    // After a year it has expired in either unit.
+    single.run(0, call.formatted(365));
+    assertThat(single.run(0, COUNT)).isEqualTo("[15000]");
+  }
+
+  private static CalmCluster withOneAmongMany(int stray, String strayTime, String usualTime) {
     CalmCluster single = new CalmCluster(1, NodeSettings.withMemory(64 << 20));
+    single.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
+    single.run(0, "CREATE (a:A {id: %d})-[:T {ts: %s}]->(a)".formatted(stray, strayTime));
     single.run(
-        0, "CREATE (a:A) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: datetime()}]->(a)");
-    OpenTransaction open =
-        OpenTransaction.after(
-            single, "CALL keystone.setRetention('T', 'ts', duration('P1D'), 'milliseconds')");
-    single.run(0, "MATCH (a:A) CREATE (a)-[:T {ts: timestamp() / 1000}]->(a)");
-    assumeFalse(
-        open.commit().equals("ok"),
-        "Known issue: the commit seeks no number beyond a sample that has none");
+        0,
+        "CREATE (a:A {id: %d}) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: %s}]->(a)"
+            .formatted(3 - stray, usualTime));
+    return single;
   }
 
   @Test
