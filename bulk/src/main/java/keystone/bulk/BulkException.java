@@ -3,7 +3,7 @@ package keystone.bulk;
 import org.jspecify.annotations.Nullable;
 
 /** An import or export that cannot go on, for a reason that the message gives in users' terms. */
-public final class BulkException extends RuntimeException {
+public class BulkException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public BulkException(String message) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.bulk.cell.ScalarType;
@@ -41,6 +42,7 @@ abstract class ImportFixture {
   boolean skipDangling;
   long memoryBytes = 64 << 20;
   int parts = 1;
+  Consumer<String> onNote = _ -> {};
 
   private final List<VertexFiles> vertices = new ArrayList<>();
   private final List<EdgeFiles> edges = new ArrayList<>();
@@ -131,7 +133,17 @@ abstract class ImportFixture {
   }
 
   private ImportSummary run(ImportRequest request) throws IOException {
-    return Importer.run(request, cluster, blobs == null ? cluster.blobs : blobs, Progress.SILENT);
+    Progress progress =
+        new Progress() {
+          @Override
+          public void update(String step, double fractionDone) {}
+
+          @Override
+          public void note(String line) {
+            onNote.accept(line);
+          }
+        };
+    return Importer.run(request, cluster, blobs == null ? cluster.blobs : blobs, progress);
   }
 
   /** The graph of an empty cluster that is given this one file of vertices with the label A. */

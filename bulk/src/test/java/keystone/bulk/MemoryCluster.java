@@ -245,6 +245,11 @@ public final class MemoryCluster implements ImportTarget {
     defineNames(List.of(), List.of(), List.of());
   }
 
+  synchronized void moveConstraintsTo(Unique.State state) {
+    uniques.replaceAll(unique -> unique.entering(state));
+    defineNames(List.of(), List.of(), List.of());
+  }
+
   synchronized int entryCount() {
     return uniques.stream()
         .flatMap(unique -> scan(unique.entryLabel()).stream())

@@ -1,7 +1,6 @@
 package keystone.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -25,12 +24,11 @@ class StampedImportTest extends ImportFixture {
   }
 
   @Test
-  void aNameThatComesWhileTheFilesAreReadFailsIt() throws IOException {
+  void soDoThoseThatWereReadBeforeItHadOne() throws IOException {
     cluster.beforeFence = this::nameTheStamp;
     nodes("P=" + file("people.csv", "id\n1\n"));
-
-    assertThatThrownBy(this::load).hasMessageContaining("Run the import again");
-    assertThat(cluster.graph()).isEmpty();
+    load();
+    assertThat(cluster.graph()).singleElement().asString().contains(LabelMarks.CREATION_STAMP);
   }
 
   private void nameTheStamp() {

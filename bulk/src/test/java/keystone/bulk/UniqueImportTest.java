@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.bulk.cell.EncodedValues;
+import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import makes the entries of unique constraints (U7). */
@@ -50,11 +52,60 @@ class UniqueImportTest extends ImportFixture {
     assertThatThrownBy(this::load).hasStackTraceContaining("is already in the cluster");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aConstraintThatComesWhileTheFilesAreReadHoldsForThem(int processes) throws IOException {
+    parts = processes;
+    beforeFirstFence(() -> cluster.declareUnique("P", "mail"));
+    nodes("P=" + file("people.csv", "id,mail\n1,a\n"));
+    load();
+    assertThat(cluster.entryCount()).isEqualTo(1);
+
+    beforeFirstFence(() -> cluster.declareUnique("Q", "mail"));
+    nodes("Q=" + file("twins.csv", "id,mail\n1,a\n2,a\n"));
+    assertRefusal().contains("Repeats: 1");
+  }
+
   @Test
-  void aConstraintThatComesWhileTheFilesAreReadFailsIt() throws IOException {
+  void aSchemaThatNeverRestsFailsIt() throws IOException {
     cluster.beforeFence = () -> cluster.declareUnique("P", "mail");
     nodes("P=" + file("people.csv", "id,mail\n1,a\n"));
-    assertThatThrownBy(this::load).hasMessageContaining("Import them again");
-    assertThat(cluster.graph()).isEmpty();
+    assertRefusal().contains("each of 5 readings", "created or dropped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNIQUE, false, 1", "UNIQUE, true, 3", "EXISTENCE, false, 3", "EXISTENCE, true, 1"})
+  void anUnfinishedConstraintRefusesRowsOnlyIfItComesToHold(
+      ConstraintType.Kind kind, boolean onEdges, int processes) throws IOException {
+    parts = processes;
+    for (Unique.State outcome : List.of(Unique.State.READY, Unique.State.DROPPING)) {
+      cluster = new MemoryCluster();
+      cluster.declare(new ConstraintType(kind, onEdges, List.of()), onEdges ? "T" : "P", "n");
+      cluster.moveConstraintsTo(Unique.State.BUILDING);
+      onNote =
+          note -> {
+            if (note.contains("unfinished")) {
+              assertThat(cluster.fenced).as("a fence, which stops the build").isFalse();
+              cluster.moveConstraintsTo(outcome);
+            }
+          };
+      nodes("P=" + file("people.csv", "id,n\n1,7\n2,7\n3,\n"));
+      edges("T:P:P=" + file("edges.csv", "from,to,n\n1,2,7\n2,3,7\n3,1,\n"));
+      if (outcome == Unique.State.READY) {
+        assertRefusal().contains("column n");
+      } else {
+        load();
+        assertThat(cluster.graph()).hasSize(6);
+        assertThat(cluster.entryCount()).isZero();
+      }
+    }
+  }
+
+  private void beforeFirstFence(Runnable rival) {
+    cluster.beforeFence =
+        () -> {
+          cluster.beforeFence = () -> {};
+          rival.run();
+        };
   }
 }

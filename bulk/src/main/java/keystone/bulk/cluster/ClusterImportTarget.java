@@ -187,7 +187,8 @@ public class ClusterImportTarget implements ImportTarget {
     Catalog catalog = catalog();
     Catalog.Key usual = usualKey(label, property, catalog);
     Catalog.Key key =
-        new Catalog.Key(freeName(usual.name(), catalog), label, property, usual.saysKey());
+        new Catalog.Key(
+            freeName(usual.name(), takenNames(catalog)), label, property, usual.saysKey());
     session.run(cluster -> cluster.declareKey(heldFence(), key));
   }
 
@@ -226,11 +227,15 @@ public class ClusterImportTarget implements ImportTarget {
   }
 
   /** Keys, other constraints and indexes share their names. */
-  public static String freeName(String usual, Catalog catalog) {
+  public static Set<String> takenNames(Catalog catalog) {
     Set<String> taken = new HashSet<>();
     catalog.keys().forEach(key -> taken.add(key.name()));
     catalog.declaredUniques().forEach(unique -> taken.add(unique.name()));
     catalog.indexes().forEach(index -> taken.add(index.name()));
+    return taken;
+  }
+
+  public static String freeName(String usual, Set<String> taken) {
     String name = usual;
     for (int number = 2; taken.contains(name); number++) {
       name = usual + "_" + number;

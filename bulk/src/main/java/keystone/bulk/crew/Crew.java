@@ -89,6 +89,11 @@ public final class Crew implements AutoCloseable {
     return sessions;
   }
 
+  /** How many exchanges there have been, which is the same for every member. */
+  public int rounds() {
+    return rounds;
+  }
+
   /** Waits for every member to call, and returns what each gave, in their order. */
   public List<byte[]> exchange(byte[] own) {
     return size() == 1 ? List.of(own) : collect("round-" + rounds++, own, true);
@@ -160,7 +165,8 @@ public final class Crew implements AutoCloseable {
   /**
    * The last step: the leader commits what all members give, and each returns once it has.
    *
-   * @param commit run by the leader. A transient failure means that it applied nothing
+   * @param commit run by the leader. A transient failure or a {@link BulkException} means that it
+   *     applied nothing
    */
   public void conclude(byte[] own, Consumer<List<byte[]>> commit) {
     if (leads()) {
@@ -224,6 +230,9 @@ public final class Crew implements AutoCloseable {
       commit.accept(contributions);
     } catch (KeystoneException e) {
       mayHaveCommitted = !e.code().isTransient();
+      throw e;
+    } catch (BulkException e) {
+      mayHaveCommitted = false;
       throw e;
     }
     if (size() > 1) {

@@ -3,13 +3,13 @@ package keystone.bulk.crew;
 import keystone.bulk.BulkException;
 
 /** Pauses between looks for something, for a tenth of the time waited so far. */
-final class Polling {
+public final class Polling {
   private static final long MIN_PAUSE_MILLIS = 5;
   private static final long MAX_PAUSE_MILLIS = 500;
 
   private long waitedMillis;
 
-  void pause() {
+  public void pause() {
     long millis = Math.clamp(waitedMillis / 10, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
     waitedMillis += millis;
     try {

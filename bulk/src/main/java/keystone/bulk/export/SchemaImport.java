@@ -1,147 +1,120 @@
 package keystone.bulk.export;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.TreeSet;
 import keystone.bulk.BulkException;
+import keystone.bulk.ImportSchema;
 import keystone.bulk.ImportTarget;
-import keystone.bulk.cluster.ClusterImportTarget;
+import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
-import keystone.bulk.export.ExportedSchema.Rule;
-import keystone.bulk.export.ExportedSchema.Time;
+import keystone.bulk.crew.Polling;
+import keystone.directory.state.CatalogPreview;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Index;
-import keystone.model.catalog.Retention;
-import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.wire.directory.SessionCommand;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a cluster an export's constraints, indexes and time properties, before the rows. The import
- * then checks the constraints and orders the edges, and no kill can leave the rows without their
- * schema. What the cluster has already stays as it is, so a second run adds only what is missing.
+ * Gives a cluster an export's schema (U8). Its constraints are tentative while the rows are
+ * checked, and so go with the import's session. One command then publishes them with all the rest.
  */
-final class SchemaImport {
+final class SchemaImport implements ImportSchema {
+  /** A refusal that is a rival's doing does not come again, since the next plan allows for it. */
+  private static final int MAX_PUBLICATIONS = 5;
+
   private final ClusterSession session;
+  private final SchemaPlanner planner;
   private final ImportTarget target;
-  private final UnaryOperator<String> renaming;
-  private final SchemaUndo undoing = new SchemaUndo();
-  private final List<String> notes = new ArrayList<>();
-  private int constraints;
-  private int indexes;
-  private int timeProperties;
+  private final Progress progress;
+  private final Set<Integer> madeIds = new HashSet<>();
+  private final Set<Integer> heldIds = new TreeSet<>();
 
-  /** The renaming gives the property that each of the export's is stored as. */
-  SchemaImport(ClusterSession session, ImportTarget target, UnaryOperator<String> renaming) {
+  SchemaImport(
+      ClusterSession session, SchemaPlanner planner, ImportTarget target, Progress progress) {
     this.session = session;
+    this.planner = planner;
     this.target = target;
-    this.renaming = renaming;
+    this.progress = progress;
   }
 
-  /** Returns what to tell the user once the rows are loaded too. */
-  List<String> apply(ExportedSchema schema) {
-    schema.constraints().forEach(this::create);
-    schema.rules().forEach(this::create);
-    schema.times().forEach(this::declare);
-    if (constraints + indexes + timeProperties > 0) {
-      notes.addFirst(
-          "Created unique constraints: %d, indexes: %d, time properties: %d."
-              .formatted(constraints, indexes, timeProperties));
-    }
-    return notes;
-  }
-
-  /** Removes what {@link #apply} has made, and returns the names of what must stay. */
-  List<String> undo() {
-    return session.call(undoing::run);
-  }
-
-  private void create(ExportedSchema.Constraint exported) {
-    ConstraintType type = exported.type();
-    Defined own = define(type.onEdges(), List.of(exported.labelOrType()), exported.properties());
-    int subject = own.subjects.getFirst();
-    Optional<String> equal =
-        own.catalog.declaredUniques().stream()
-            .filter(each -> each.isLike(type, subject, own.properties))
-            .map(Unique::name)
-            .findAny();
-    String name = nameFor(exported.name(), equal, own.catalog);
-    if (equal.isEmpty()) {
-      SchemaUndo.Subjects subjects = new SchemaUndo.Subjects(type.onEdges(), own.subjects);
-      long rows = session.call(subjects::count);
-      int id =
-          createUnique(
-              new SessionCommand.DeclareUnique(name, type, subject, own.properties, false));
-      undoing.noteRule(name, subjects, rows, _ -> List.of(new SessionCommand.DropUnique(id, true)));
-      constraints++;
-    }
-  }
-
-  private void create(Rule exported) {
-    boolean onEdges = exported.kind().isOnEdges();
-    Defined own = define(onEdges, exported.labelsOrTypes(), exported.properties());
-    Optional<String> equal =
-        own.catalog.declaredIndexes().stream()
-            .filter(each ->
-                each.isLike(exported.type().kind(), onEdges, own.properties)
-                    && Set.copyOf(own.catalog.subjectsOf(each))
-                        .equals(Set.copyOf(exported.labelsOrTypes())))
-            .map(Index::name)
-            .findAny();
-    String name = nameFor(exported.name(), equal, own.catalog);
-    if (equal.isEmpty()) {
-      SchemaUndo.Subjects subjects = new SchemaUndo.Subjects(onEdges, own.subjects);
-      long rows = session.call(subjects::count);
-      int level = session.level();
-      int id =
-          Math.toIntExact(
-              change(
-                  new SessionCommand.CreateIndex(
-                      name, exported.type(), onEdges, own.subjects, own.properties)));
-      undoing.noteRule(
-          name,
-          subjects,
-          rows,
-          now ->
-              now.index(id) == null ? List.of() : SessionCommand.DropIndex.only(id, name, level));
-      indexes++;
-    }
-  }
-
-  /** The cluster's tokens for some labels or types, and for properties. */
-  private record Defined(Catalog catalog, List<Integer> subjects, List<Integer> properties) {}
-
-  private Defined define(boolean onEdges, List<String> subjects, List<String> properties) {
-    List<String> names = properties.stream().map(renaming).toList();
-    Catalog catalog =
-        target.defineNames(onEdges ? List.of() : subjects, onEdges ? subjects : List.of(), names);
-    return new Defined(
-        catalog,
-        subjects.stream().map((onEdges ? catalog.types() : catalog.labels())::token).toList(),
-        names.stream().map(catalog.properties()::token).toList());
-  }
-
-  /** Takes the name of what the cluster has that is like it, if anything. */
-  private String nameFor(String exported, Optional<String> equal, Catalog catalog) {
-    String name = equal.orElseGet(() -> ClusterImportTarget.freeName(exported, catalog));
-    if (!name.equals(exported)) {
-      notes.add("The export's %s is named %s in this cluster.".formatted(exported, name));
-    }
-    return name;
-  }
-
-  private int createUnique(SessionCommand.DeclareUnique unique) {
+  @Override
+  public void prepare() {
     try {
-      return session.call(cluster -> UniqueBuilds.create(cluster, unique));
+      planner.defineNames(target);
+      for (SessionCommand.DeclareUnique unique : awaitTurn().constraints()) {
+        Polling polling = new Polling();
+        while (!tryToBuild(unique)) {
+          polling.pause();
+        }
+      }
     } catch (KeystoneException e) {
+      throw refusal(e);
+    }
+  }
+
+  @Override
+  public boolean includes(int constraintId) {
+    return madeIds.contains(constraintId);
+  }
+
+  @Override
+  public Catalog withTimes(Catalog catalog) {
+    return after(planner.plan(catalog).settings(), catalog);
+  }
+
+  @Override
+  public void publish() {
+    for (int count = 1; ; count++) {
+      try {
+        publishWhatIsMissing();
+        return;
+      } catch (KeystoneException e) {
+        boolean byRival =
+            e.code() == ErrorCode.CONFLICT || e.code() == ErrorCode.SCHEMA_RULE_EXISTS;
+        if (!byRival || count == MAX_PUBLICATIONS) {
+          throw refusal(e);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void release() {
+    heldIds.forEach(id -> session.run(cluster -> UniqueBuilds.forCommand(cluster).release(id)));
+    heldIds.clear();
+  }
+
+  /** A second constraint like a rival's tentative one would make that read its files again. */
+  private SchemaPlanner.Plan awaitTurn() {
+    for (Polling polling = new Polling(); ; polling.pause()) {
+      Catalog catalog = target.catalog();
+      SchemaPlanner.Plan plan = planner.plan(catalog);
+      // What the directory would refuse in the end is refused before any file is read.
+      var _ = after(plan.indexes(), after(plan.settings(), catalog));
+      if (catalog.enforcedUniques().stream().noneMatch(plan::hasLike)) {
+        return plan;
+      }
+      progress.update("Waiting for another import or change of the schema", 0);
+    }
+  }
+
+  private boolean tryToBuild(SessionCommand.DeclareUnique unique) {
+    try {
+      int id = session.call(cluster -> UniqueBuilds.forCommand(cluster).buildTentatively(unique));
+      madeIds.add(id);
+      heldIds.add(id);
+      return true;
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        // Its label is closed. If the cluster is down instead, the next look at the catalog fails.
+        return false;
+      }
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED) {
         throw e;
       }
@@ -153,75 +126,46 @@ final class SchemaImport {
     }
   }
 
-  private void declare(Time exported) {
-    String name = renaming.apply(exported.property());
-    Catalog catalog = target.defineNames(List.of(), List.of(exported.type()), List.of(name));
-    int type = catalog.types().token(exported.type());
-    int property = catalog.properties().token(name);
-    SchemaUndo.Seen seen = session.call(SchemaUndo.Seen::now);
-    TimeProperty own = seen.catalog().time(type);
-    if (own != null && own.property() != property) {
-      notes.add(
-          "%s keeps its time property %s. The export's is %s, and that is not applied, nor any retention."
-              .formatted(exported.type(), seen.catalog().properties().name(own.property()), name));
-      return;
+  private void publishWhatIsMissing() {
+    long seenVersion = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
+    Catalog catalog = target.catalog();
+    SchemaPlanner.Plan plan = planner.plan(catalog);
+    List<SessionCommand> changes = new ArrayList<>();
+    for (int id : heldIds) {
+      Unique held = catalog.unique(id);
+      // One that has been lost fails the command. One that a client has made too is left out.
+      if (held == null || plan.hasLike(held)) {
+        changes.add(new SessionCommand.PublishUnique(id));
+      }
     }
-    Retention retention = exported.retention();
-    Retention kept = own == null ? null : own.retention();
-    add(
-        Objects.requireNonNullElse(own, new TimeProperty(type, property, exported.recentWindow())),
-        kept == null ? retention : null,
-        seen);
-    if (retention == null) {
-      return;
+    int constraints = changes.size();
+    changes.addAll(plan.indexes());
+    plan.settings().forEach(each -> changes.add(new SessionCommand.Setting(seenVersion, each)));
+    if (!changes.isEmpty()) {
+      session.run(cluster -> cluster.change(new SessionCommand.ChangeCatalog(changes)));
+      progress.note(
+          "Created unique constraints: %d, indexes: %d, time properties: %d."
+              .formatted(
+                  constraints,
+                  plan.indexes().size(),
+                  plan.settings().stream()
+                      .filter(SessionCommand.SetTimeProperty.class::isInstance)
+                      .count()));
     }
-    notes.add(
-        Objects.requireNonNullElse(kept, retention).equals(retention)
-            ? "The retention of %s is stopped, so nothing expires by it. To start it: %s"
-                .formatted(exported.type(), callFor(exported.type(), name, retention))
-            : "%s keeps the retention that it has. For the export's: %s"
-                .formatted(exported.type(), callFor(exported.type(), name, retention)));
+    plan.notes().forEach(progress::note);
   }
 
-  /** Declares the time property unless the type has it, and sets the retention if there is one. */
-  private void add(TimeProperty time, @Nullable Retention retention, SchemaUndo.Seen seen) {
-    int type = time.type();
-    List<SessionCommand> settings = new ArrayList<>();
-    List<SessionCommand> removal = new ArrayList<>();
-    if (seen.catalog().time(type) == null) {
-      settings.add(new SessionCommand.SetTimeProperty(type, time.property(), time.recentWindow()));
-      removal.add(new SessionCommand.SetTimeProperty(type, Catalog.UNKNOWN));
-      timeProperties++;
+  private static Catalog after(List<SessionCommand> changes, Catalog catalog) {
+    Catalog result = catalog;
+    for (SessionCommand change : changes) {
+      int lastId = result.indexes().stream().mapToInt(Index::id).max().orElse(0);
+      result = CatalogPreview.after(result, change, lastId + 1, catalog.version());
     }
-    if (retention != null) {
-      settings.add(new SessionCommand.SetRetention(type, time.property(), retention));
-      removal.addFirst(new SessionCommand.SetRetention(type, time.property(), null));
-    }
-    if (!settings.isEmpty()) {
-      change(new SessionCommand.ChangeCatalog(seen.guard(settings)));
-      undoing.noteSetting(
-          "the time property of " + seen.catalog().types().name(type),
-          time.with(retention, time.cutoffs()),
-          removal);
-    }
+    return result;
   }
 
-  private static String callFor(String type, String property, Retention retention) {
-    return "CALL keystone.setRetention(%s, %s, duration({seconds: %d}), {unit: '%s', dropLateEdges: %b, allowOtherTimes: %b})"
-        .formatted(
-            literal(type),
-            literal(property),
-            retention.seconds(),
-            retention.unit().label(),
-            retention.rules().dropsLateEdges(),
-            retention.rules().allowsOtherTimes());
-  }
-
-  private static String literal(String spelling) {
-    return "'" + NameEscapes.unescape(spelling).replace("\\", "\\\\").replace("'", "\\'") + "'";
-  }
-
-  private long change(SessionCommand command) {
-    return session.call(cluster -> cluster.change(command).value());
+  /** However the schema fails, it is certain that no row was loaded. */
+  private static BulkException refusal(KeystoneException cause) {
+    return new BulkException("cannot apply the export's schema: " + cause.getMessage(), cause);
   }
 }

@@ -44,6 +44,7 @@ record EdgeConstraints(
     Origin origin = edges.origin(edge);
     String breach = constraint.breachBy(values, linker.catalog());
     if (breach != null) {
+      linker.readings().noteBroken(constraint);
       Layout file = buckets.file(origin.file());
       file.cells()
           .report(

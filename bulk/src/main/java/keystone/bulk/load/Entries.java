@@ -3,11 +3,11 @@ package keystone.bulk.load;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import keystone.bulk.BulkException;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.spill.Spill;
 import keystone.model.PropertyMap;
@@ -47,8 +47,8 @@ final class Entries {
         .mapToInt(Unique::entryLabel);
   }
 
-  /** Fails unless the rows were held to the constraints that there are behind the fence. */
-  void requireCurrent(int[] carriers, int[] types, Catalog fenced) {
+  /** Empty if the rows were held to the constraints that there are behind the fence. */
+  Optional<String> changeIn(int[] carriers, int[] types, Catalog fenced) {
     Set<Integer> now =
         covering(fenced.enforcedUniques(), carriers, types, fenced)
             .map(Unique::id)
@@ -57,10 +57,9 @@ final class Entries {
         covering(catalog.enforcedUniques(), carriers, types, fenced)
             .map(Unique::id)
             .collect(Collectors.toSet());
-    if (!now.equals(before)) {
-      throw new BulkException(
-          "a constraint on these labels or types was created or dropped while the files were read. Import them again.");
-    }
+    return now.equals(before)
+        ? Optional.empty()
+        : Optional.of("a constraint on these labels or types was created or dropped");
   }
 
   /** Spills the entry for some values, and those that it rules out. None counts as a vertex. */

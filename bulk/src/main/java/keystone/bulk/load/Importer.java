@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.bulk.ImportRequest;
+import keystone.bulk.ImportSchema;
 import keystone.bulk.ImportSummary;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.Progress;
@@ -28,7 +29,7 @@ import keystone.model.catalog.Unique;
  *   <li>Parse the files, and spill their rows to local disk by partition.
  *   <li>Fence the labels and types. Check keys and starts, against each other and the cluster.
  *   <li>Check each partition's ends, and upload its rows as segments. Nothing refers to these yet.
- *   <li>Declare the keys, and attach every segment in one transaction.
+ *   <li>Publish the schema and the keys, and attach every segment in one transaction.
  * </ol>
  *
  * <p>Several processes run the same steps side by side, each on its share of the rows and then of
@@ -37,7 +38,9 @@ import keystone.model.catalog.Unique;
 public final class Importer {
   private final ImportRequest request;
   private final ImportTarget target;
+  private final ImportSchema schema;
   private final Crew crew;
+  private final Readings readings;
   private final Progress progress;
   private final Workers workers;
   private final Uploads uploads;
@@ -46,14 +49,22 @@ public final class Importer {
   private final Entries entries;
 
   private Importer(
-      ImportRequest request, ImportTarget target, BlobStore blobs, Crew crew, Progress progress)
+      ImportRequest request,
+      ImportTarget target,
+      ImportSchema schema,
+      Crew crew,
+      Readings readings,
+      Uploads uploads,
+      Progress progress)
       throws IOException {
+    this.schema = schema;
+    this.readings = readings;
     this.crew = crew;
     this.request = request;
     this.target = target;
     this.progress = progress;
     this.workers = new Workers(request.threads(), progress, crew::checkAlive);
-    this.uploads = new Uploads(blobs, target, crew, request.memoryBytes() / 8);
+    this.uploads = uploads;
     this.labels = new Labels(target);
     this.entries = new Entries(target.catalog());
     this.mapping = new Mapping(request, labels);
@@ -63,9 +74,23 @@ public final class Importer {
   public static ImportSummary run(
       ImportRequest request, ImportTarget target, BlobStore blobs, Progress progress)
       throws IOException {
+    return run(request, target, ImportSchema.NONE, blobs, progress);
+  }
+
+  /** The same, for rows that bring a schema. */
+  public static ImportSummary run(
+      ImportRequest request,
+      ImportTarget target,
+      ImportSchema schema,
+      BlobStore blobs,
+      Progress progress)
+      throws IOException {
     try (Crew crew = Crew.join(request.share(), target, blobs, progress)) {
       try {
-        return new Importer(request, target, blobs, crew, progress).run();
+        Uploads uploads = new Uploads(blobs, target, crew, request.memoryBytes() / 8);
+        Readings readings = new Readings(target, schema, crew, progress);
+        return readings.run(
+            () -> new Importer(request, target, schema, crew, readings, uploads, progress).run());
       } catch (IOException | RuntimeException e) {
         crew.fail(e);
         throw e;
@@ -91,7 +116,8 @@ public final class Importer {
     try (Buckets buckets = new Buckets(request, files, target.partitionCount(), crew)) {
       Names names = new Names(target, mapping, labels);
       vertexScan.run(
-          workers, new VertexSink(target, mapping.vertices(), labels, names, entries, buckets));
+          workers,
+          new VertexSink(target, mapping.vertices(), labels, names, entries, readings, buckets));
       mapping.poolVertices(crew);
       Shuffle.complete(crew, workers, buckets, buckets.vertices, "vertices");
       EdgeTimes times = new EdgeTimes(target.catalog());
@@ -124,13 +150,14 @@ public final class Importer {
     long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
     Catalog catalog = target.catalog();
     labels.recheck(catalog);
-    names.requireStampsCurrent(catalog);
     times.requireCurrent(names.usedTypes(), catalog);
-    entries.requireCurrent(usedLabels, names.usedTypes(), catalog);
+    readings.restartIfAny(
+        names.changeIn(catalog).or(() -> entries.changeIn(usedLabels, names.usedTypes(), catalog)));
     mapping.requireStoredTypes(target, crew);
     EdgeIds edgeIds = new EdgeIds(target, buckets);
     Linker linker = link(catalog, buckets, edgeIds, dangling);
-    SegmentBuilder builder = new SegmentBuilder(buckets, edgeIds, catalog, uploads);
+    SegmentBuilder builder =
+        new SegmentBuilder(buckets, edgeIds, schema.withTimes(catalog), uploads);
     if (request.skipDanglingEdges()) {
       // To skip an edge, both of its buckets must know before either is written.
       forEachBucket("Checking edges", buckets, linker::checkEnds);
@@ -150,10 +177,12 @@ public final class Importer {
             crew.numbers(uploads.storedBytes()).sum());
     progress.update("Attaching", 0);
     workers.onEach(buckets::discard);
-    uploads.attach(() ->
-        labels
-            .undeclaredKeys()
-            .forEach((label, key) -> target.declareKey(names.label(label), names.property(key))));
+    uploads.attach(() -> {
+      schema.publish();
+      labels
+          .undeclaredKeys()
+          .forEach((label, key) -> target.declareKey(names.label(label), names.property(key)));
+    });
     return summary;
   }
 
@@ -166,7 +195,8 @@ public final class Importer {
     Problems duplicates = new Problems();
     StoredVertices stored = new StoredVertices(target, populated);
     Twins twins = new Twins(stored, catalog, buckets, new Problems());
-    Linker linker = new Linker(stored, catalog, buckets, edgeIds, duplicates, dangling, twins);
+    Linker linker =
+        new Linker(stored, catalog, buckets, edgeIds, duplicates, dangling, twins, readings);
     forEachBucket("Checking keys", buckets, linker::linkStarts);
     duplicates
         .pool(crew)

@@ -10,6 +10,7 @@ import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.column.VertexColumn;
 
@@ -24,7 +25,8 @@ record Linker(
     EdgeIds edgeIds,
     Problems duplicates,
     Problems dangling,
-    Twins twins) {
+    Twins twins,
+    Readings readings) {
 
   /** Checks the bucket's keys and its edges' starts, and sends each edge on to its end's bucket. */
   void linkStarts(int worker, int bucket) throws IOException {
@@ -119,10 +121,12 @@ record Linker(
 
   private void reportDuplicate(Origin origin, VertexId vertex, String problem) {
     Layout file = buckets.file(origin.file());
-    int column =
-        UniqueEntries.isEntry(vertex.label())
-            ? Entries.columnOf(Entries.constraintOf(vertex, catalog), file, catalog)
-            : Entries.idColumnOf(file);
+    int column = Entries.idColumnOf(file);
+    if (UniqueEntries.isEntry(vertex.label())) {
+      Unique broken = Entries.constraintOf(vertex, catalog);
+      readings.noteBroken(broken);
+      column = Entries.columnOf(broken, file, catalog);
+    }
     file.cells().report(duplicates, origin.line(), column, describe(vertex) + " " + problem);
   }
 

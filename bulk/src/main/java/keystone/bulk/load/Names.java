@@ -2,9 +2,9 @@ package keystone.bulk.load;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Labels;
@@ -51,14 +51,12 @@ final class Names {
     return stamp;
   }
 
-  /** Call it behind the fence. */
-  void requireStampsCurrent(Catalog fenced) {
-    if (stamp.size() == 0
-        && fenced.properties().token(LabelMarks.CREATION_STAMP) != Catalog.UNKNOWN) {
-      throw new BulkException(
-          "the database's first CALL { } IN TRANSACTIONS over stored vertices began during the"
-              + " import, and changed how vertices are written. Run the import again.");
-    }
+  /** Empty if the vertices have the hidden properties that they need behind the fence. */
+  Optional<String> changeIn(Catalog fenced) {
+    return stamp.size() == 0
+            && fenced.properties().token(LabelMarks.CREATION_STAMP) != Catalog.UNKNOWN
+        ? Optional.of("the database began to give vertices their hidden numbers")
+        : Optional.empty();
   }
 
   int label(String name) {

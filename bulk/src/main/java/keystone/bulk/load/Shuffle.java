@@ -29,6 +29,7 @@ final class Shuffle {
   private final Buckets buckets;
   private final Spill spill;
   private final String contents;
+  private final int round;
   private final int parcelBytes;
   private final AtomicIntegerArray sent;
 
@@ -39,6 +40,7 @@ final class Shuffle {
     this.buckets = buckets;
     this.spill = spill;
     this.contents = contents;
+    this.round = crew.rounds();
     this.parcelBytes = Math.min(MAX_PARCEL_BYTES, buckets.sliceBytes());
     this.sent = new AtomicIntegerArray(crew.size());
   }
@@ -46,7 +48,7 @@ final class Shuffle {
   /**
    * Ends the writing of a spill. Afterwards it has all members' records of this member's buckets.
    *
-   * @param contents one word, which no other shuffle of the import uses
+   * @param contents one word
    */
   static void complete(Crew crew, Workers workers, Buckets buckets, Spill spill, String contents) {
     workers.onEach(spill::seal);
@@ -121,6 +123,6 @@ final class Shuffle {
   }
 
   private String subject(int receiver, int number) {
-    return contents + "-" + receiver + "-" + number;
+    return contents + "-" + round + "-" + receiver + "-" + number;
   }
 }

@@ -45,6 +45,7 @@ public final class Uploads {
   private final AtomicLong storedBytes = new AtomicLong();
   private final List<String> names = new ArrayList<>();
   private final List<Change> attachments = new ArrayList<>();
+  private int nextNumber;
 
   public Uploads(BlobStore blobs, ImportTarget target, Crew crew, long memoryBytes) {
     this.crew = crew;
@@ -114,7 +115,10 @@ public final class Uploads {
         });
   }
 
-  /** Deletes what was uploaded, if it is certain that no partition will ever refer to it. */
+  /**
+   * Deletes what was uploaded and starts afresh, if it is certain that no partition will ever refer
+   * to it.
+   */
   public synchronized void discardUnlessAttached() {
     if (!crew.mayHaveCommitted()) {
       drain();
@@ -122,6 +126,10 @@ public final class Uploads {
       // If the store is down, waiting out every request would take hours. The nodes sweep later.
       names.stream().takeWhile(_ -> failure.get() == null).forEach(n -> track(blobs.delete(n)));
       drain();
+      failure.set(null);
+      names.clear();
+      attachments.clear();
+      storedBytes.set(0);
     }
   }
 
@@ -131,7 +139,7 @@ public final class Uploads {
 
   private synchronized String newName(VertexId anyVertex) {
     int partition = anyVertex.partition(target.partitionCount());
-    names.add(target.objectPrefix(partition) + names.size());
+    names.add(target.objectPrefix(partition) + nextNumber++);
     return names.getLast();
   }
 

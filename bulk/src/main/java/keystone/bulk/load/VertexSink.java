@@ -26,6 +26,7 @@ record VertexSink(
     Labels labels,
     Names names,
     Entries entries,
+    Readings readings,
     Buckets buckets)
     implements FileScan.Sink<Layout.Vertices> {
 
@@ -90,6 +91,7 @@ record VertexSink(
             .toList();
     String breach = unique.breachBy(values, entries.catalog());
     if (breach != null) {
+      readings.noteBroken(unique);
       rows.reject(
           row,
           Entries.columnOf(unique, layout, entries.catalog()),

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
-import keystone.bulk.BulkException;
 import keystone.bulk.crew.Crew;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -81,10 +80,10 @@ public final class Problems {
     others.first.forEach(this::keep);
   }
 
-  /** Fails if there is any problem, listing them above the conclusion. */
+  /** Fails if there is any problem, listing them above the conclusion. Pool them first. */
   public void throwIfAny(String conclusion) {
     if (count() > 0) {
-      throw new BulkException(String.join("\n", lines()) + "\n" + conclusion);
+      throw new BadRows(String.join("\n", lines()) + "\n" + conclusion);
     }
   }
 

@@ -39,11 +39,9 @@ public final class UniqueBuilds {
     this.statement = statement;
   }
 
-  /** For a command. It returns the id once the constraint is ready, which is never a key. */
-  public static int create(
-      Administration administration, SessionCommand.DeclareUnique declaration) {
-    return new UniqueBuilds(administration, administration.lifeline())
-        .create(declaration, administration::change);
+  /** For a command, whose waits nothing ends. */
+  public static UniqueBuilds forCommand(Administration administration) {
+    return new UniqueBuilds(administration, administration.lifeline());
   }
 
   /** Returns its id once the constraint is ready. The sender throws unless it has been declared. */
@@ -59,7 +57,7 @@ public final class UniqueBuilds {
   }
 
   /** Builds one that is hidden, and returns its id, for the caller to publish and to release. */
-  int buildTentatively(SessionCommand.DeclareUnique declaration) {
+  public int buildTentatively(SessionCommand.DeclareUnique declaration) {
     int id = declare(declaration.asTentative(), administration::change);
     try {
       build(id, Unique.State.TENTATIVE);
@@ -71,7 +69,7 @@ public final class UniqueBuilds {
   }
 
   /** Ends this session's work on a constraint, which drops it if it is still tentative. */
-  void release(int id) {
+  public void release(int id) {
     administration.submit(new SessionCommand.AssignUnique(id, false));
   }
 

@@ -1,0 +1,176 @@
+package keystone.bulk.export;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import keystone.bulk.ImportTarget;
+import keystone.bulk.cluster.ClusterImportTarget;
+import keystone.bulk.export.ExportedSchema.Rule;
+import keystone.bulk.export.ExportedSchema.Time;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.ConstraintType;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
+import keystone.model.catalog.Unique;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * Works out what a cluster lacks of an export's schema. What it has already stays as it is.
+ * Catalogs are in the export's spelling.
+ *
+ * @param renaming gives the property that each of the export's is stored as
+ */
+record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
+  /**
+   * What is to be added.
+   *
+   * @param settings of time properties and retentions
+   * @param notes what to tell the user once it has been
+   */
+  record Plan(
+      List<SessionCommand.DeclareUnique> constraints,
+      List<SessionCommand> indexes,
+      List<SessionCommand> settings,
+      List<String> notes) {
+    boolean hasLike(Unique other) {
+      return constraints.stream()
+          .anyMatch(each -> other.isLike(each.type(), each.label(), each.properties()));
+    }
+  }
+
+  /** Gives every name in the schema a token, which {@link #plan} needs. */
+  void defineNames(ImportTarget target) {
+    schema
+        .constraints()
+        .forEach(each ->
+            define(target, each.type().onEdges(), List.of(each.labelOrType()), each.properties()));
+    schema
+        .rules()
+        .forEach(each ->
+            define(target, each.kind().isOnEdges(), each.labelsOrTypes(), each.properties()));
+    schema
+        .times()
+        .forEach(each -> define(target, true, List.of(each.type()), List.of(each.property())));
+  }
+
+  Plan plan(Catalog catalog) {
+    Plan plan =
+        new Plan(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Set<String> taken = ClusterImportTarget.takenNames(catalog);
+    schema.constraints().forEach(each -> add(each, catalog, taken, plan));
+    schema.rules().forEach(each -> add(each, catalog, taken, plan));
+    schema.times().forEach(each -> add(each, catalog, plan));
+    return plan;
+  }
+
+  private void define(
+      ImportTarget target, boolean onEdges, List<String> subjects, List<String> properties) {
+    target.defineNames(
+        onEdges ? List.of() : subjects,
+        onEdges ? subjects : List.of(),
+        properties.stream().map(renaming).toList());
+  }
+
+  private void add(
+      ExportedSchema.Constraint exported, Catalog catalog, Set<String> taken, Plan plan) {
+    ConstraintType type = exported.type();
+    int subject =
+        (type.onEdges() ? catalog.types() : catalog.labels()).token(exported.labelOrType());
+    List<Integer> properties = tokensOf(exported.properties(), catalog);
+    Optional<String> equal =
+        catalog.declaredUniques().stream()
+            .filter(each -> each.isLike(type, subject, properties))
+            .map(Unique::name)
+            .findAny();
+    String name = nameFor(exported.name(), equal, taken, plan);
+    if (equal.isEmpty()) {
+      plan.constraints.add(new SessionCommand.DeclareUnique(name, type, subject, properties, true));
+    }
+  }
+
+  private void add(Rule exported, Catalog catalog, Set<String> taken, Plan plan) {
+    boolean onEdges = exported.kind().isOnEdges();
+    List<Integer> properties = tokensOf(exported.properties(), catalog);
+    Optional<String> equal =
+        catalog.declaredIndexes().stream()
+            .filter(each ->
+                each.isLike(exported.type().kind(), onEdges, properties)
+                    && Set.copyOf(catalog.subjectsOf(each))
+                        .equals(Set.copyOf(exported.labelsOrTypes())))
+            .map(Index::name)
+            .findAny();
+    String name = nameFor(exported.name(), equal, taken, plan);
+    if (equal.isEmpty()) {
+      List<Integer> subjects =
+          exported.labelsOrTypes().stream()
+              .map((onEdges ? catalog.types() : catalog.labels())::token)
+              .toList();
+      plan.indexes.add(
+          new SessionCommand.CreateIndex(name, exported.type(), onEdges, subjects, properties));
+    }
+  }
+
+  private void add(Time exported, Catalog catalog, Plan plan) {
+    String name = renaming.apply(exported.property());
+    int type = catalog.types().token(exported.type());
+    int property = catalog.properties().token(name);
+    TimeProperty own = catalog.time(type);
+    if (own == null) {
+      plan.settings.add(
+          new SessionCommand.SetTimeProperty(type, property, exported.recentWindow()));
+    } else if (own.property() != property) {
+      plan.notes.add(
+          "%s keeps its time property %s. The export's is %s, and that is not applied, nor any retention."
+              .formatted(exported.type(), catalog.properties().name(own.property()), name));
+      return;
+    }
+    Retention retention = exported.retention();
+    if (retention == null) {
+      return;
+    }
+    Retention kept = own == null ? null : own.retention();
+    if (kept == null) {
+      plan.settings.add(new SessionCommand.SetRetention(type, property, retention));
+    }
+    plan.notes.add(
+        Objects.requireNonNullElse(kept, retention).equals(retention)
+            ? "The retention of %s is stopped, so nothing expires by it. To start it: %s"
+                .formatted(exported.type(), callFor(exported.type(), name, retention))
+            : "%s keeps the retention that it has. For the export's: %s"
+                .formatted(exported.type(), callFor(exported.type(), name, retention)));
+  }
+
+  private List<Integer> tokensOf(List<String> properties, Catalog catalog) {
+    return properties.stream().map(renaming).map(catalog.properties()::token).toList();
+  }
+
+  /** Takes the name of what the cluster has that is like it, if anything. */
+  private static String nameFor(
+      String exported, Optional<String> equal, Set<String> taken, Plan plan) {
+    String name = equal.orElseGet(() -> ClusterImportTarget.freeName(exported, taken));
+    taken.add(name);
+    if (!name.equals(exported)) {
+      plan.notes.add("The export's %s is named %s in this cluster.".formatted(exported, name));
+    }
+    return name;
+  }
+
+  private static String callFor(String type, String property, Retention retention) {
+    return "CALL keystone.setRetention(%s, %s, duration({seconds: %d}), {unit: '%s', dropLateEdges: %b, allowOtherTimes: %b})"
+        .formatted(
+            literal(type),
+            literal(property),
+            retention.seconds(),
+            retention.unit().label(),
+            retention.rules().dropsLateEdges(),
+            retention.rules().allowsOtherTimes());
+  }
+
+  private static String literal(String spelling) {
+    return "'" + NameEscapes.unescape(spelling).replace("\\", "\\\\").replace("'", "\\'") + "'";
+  }
+}
