@@ -7,6 +7,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row is never taken for the header, nor a row number for the key. */
@@ -130,10 +131,34 @@ final class FirstLineTest extends ImportFixture {
         .contains("--nodes A." + header.split(",", -1)[1]);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,noun\nrun,verb\ncat,noun\n",
+        "name,title\nrun,verb\nsir,title\n",
+        "id,ida@example.com\nbo,bo@example.com\n",
+        "id,true\nbo,false\n"
+      })
+  void namesOfColumnsMakeNoHeaderOfALineThatIsLikeItsRows(String csv) throws IOException {
+    assertRefusalOf(csv).contains("looks like data", "add a header", "--nodes A.");
+    graphOf("id\nfirst\n");
+    nodes("A=" + file("b.csv", csv));
+    assertRefusal().contains("looks like data");
+  }
+
+  /** A table with its header, and a longer one without, can be the very same file. */
+  @ParameterizedTest
   @Tag("known-issue")
-  void aFirstRowThatReadsAsAHeaderIsNotLost() throws IOException {
-    int vertices = graphOf("id,noun\nrun,verb\nred,adjective\n").size();
+  @CsvSource({"id, noun", "name, title"})
+  void aFirstRowThatReadsAsAHeaderIsNotLost(String key, String other) throws IOException {
+    String csv = "%s,%s\nbook,dune\nfilm,alien\n".formatted(key, other);
+    String same = file("same.csv", csv);
+    nodes("Headed.%s=%s".formatted(key, same));
+    assertThat(load().vertices()).isEqualTo(2);
+    nodes("Bare=" + file("header.csv", "word,example\n") + "," + same);
+    assertThat(load().vertices()).isEqualTo(3);
+
+    int vertices = graphOf(csv).size();
     assertThat(vertices).isIn(2, 3);
     assumeTrue(vertices == 3, "Known issue: the first row is taken for the header");
   }

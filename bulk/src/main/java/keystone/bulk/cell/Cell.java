@@ -61,6 +61,7 @@ public final class Cell {
           "-infinity");
 
   private final NumberStyle style;
+  private final boolean pointMayGroup;
   private char[] chars = new char[0];
   private int start;
   private int end;
@@ -72,7 +73,13 @@ public final class Cell {
   private int trailingZeros;
 
   public Cell(NumberStyle style) {
+    this(style, ',');
+  }
+
+  /** Spreadsheets separate fields by semicolons where points group thousands. */
+  public Cell(NumberStyle style, char delimiter) {
     this.style = style;
+    this.pointMayGroup = delimiter == ';' && style.equals(NumberStyle.PLAIN);
   }
 
   public Cell set(char[] buffer, int offset, int length, boolean wasQuoted) {
@@ -173,6 +180,19 @@ public final class Cell {
   /** How many of those are zeros at the end. */
   int trailingZeros() {
     return trailingZeros;
+  }
+
+  /** Whether its file may group digits by points, though no flag says so. */
+  boolean pointMayGroup() {
+    return pointMayGroup;
+  }
+
+  /** Whether the decimal that {@link #look} has just classified is also a grouped integer. */
+  boolean mayBeGrouped() {
+    int first =
+        chars[trimmedStart] == '-' || chars[trimmedStart] == '+' ? trimmedStart + 1 : trimmedStart;
+    int digits = skipDigits(first) - first;
+    return scale == 3 && digits >= 1 && digits <= 3 && chars[first] != '0';
   }
 
   /** The value of a cell that looks like a boolean. */

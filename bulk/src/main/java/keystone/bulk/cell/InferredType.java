@@ -2,9 +2,12 @@ package keystone.bulk.cell;
 
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.Cell.Look;
@@ -22,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * on where in it a value lies, and yet a right guess costs only one reading.
  */
 public final class InferredType implements ColumnType {
-  private record Example(String file, long line, String text, String advice) {}
-
-  private static final Comparator<Example> EARLIEST =
-      Comparator.comparing(Example::file).thenComparingLong(Example::line);
   private static final Look[] LOOKS = Look.values();
 
   private final String column;
@@ -33,6 +32,7 @@ public final class InferredType implements ColumnType {
   private final boolean isKey;
   private final long[] counts = new long[LOOKS.length];
   private final Map<Look, Example> examples = new EnumMap<>(Look.class);
+  private PointMeanings points = new PointMeanings();
   private ScalarType guess = ScalarType.STRING;
   private @Nullable ColumnType followed;
 
@@ -104,20 +104,36 @@ public final class InferredType implements ColumnType {
   }
 
   /**
-   * Takes the type that the cells counted so far call for, forgets them, and says whether that
-   * changed the type.
+   * Has each column take the type that the cells counted so far call for, and forget them. Says
+   * whether that changed any type.
    *
-   * @param whole every cell was counted, so a mostly numeric column with strays can be refused
+   * @param whole every cell was counted, so a column with strays or two readings can be refused
    */
-  public synchronized boolean settle(boolean whole) {
+  public static boolean settle(List<InferredType> columns, boolean whole) {
+    Set<String> filesWithDecimals = new HashSet<>();
+    columns.forEach(column -> filesWithDecimals.addAll(column.filesWithDecimals()));
+    boolean changed = false;
+    for (InferredType column : columns) {
+      changed |= column.settleAmong(filesWithDecimals, whole);
+    }
+    return changed;
+  }
+
+  private synchronized Set<String> filesWithDecimals() {
+    return narrowest() == ScalarType.DOUBLE ? points.filesWithDecimals() : Set.of();
+  }
+
+  private synchronized boolean settleAmong(Set<String> filesWithDecimals, boolean whole) {
     ScalarType before = guess;
     guess = narrowest();
     if (whole && count(LOOKS) > 0) {
       refuseStrays();
-      seenTypes.addFound(guess, Collections.min(examples.values(), EARLIEST).file);
+      refuseDoubtfulPoints(filesWithDecimals);
+      seenTypes.addFound(guess, Collections.min(examples.values(), Example.EARLIEST).file());
     }
     scales = 0;
     shorterScales = 0;
+    points = new PointMeanings();
     examples.clear();
     Arrays.fill(counts, 0);
     return guess != before;
@@ -131,21 +147,17 @@ public final class InferredType implements ColumnType {
     examples.forEach((look, example) -> {
       out.writeEnum(look);
       out.writeVarLong(counts[look.ordinal()]);
-      out.writeString(example.file);
-      out.writeVarLong(example.line);
-      out.writeString(example.text);
-      out.writeString(example.advice);
+      example.write(out);
     });
+    points.write(out);
   }
 
-  public void addCounts(ByteReader in) {
+  public synchronized void addCounts(ByteReader in) {
     addScales(in.readLong(), in.readLong());
     for (int looks = in.readVarInt(); looks > 0; looks--) {
-      add(
-          in.readEnum(LOOKS),
-          in.readVarLong(),
-          new Example(in.readString(), in.readVarLong(), in.readString(), in.readString()));
+      add(in.readEnum(LOOKS), in.readVarLong(), Example.read(in));
     }
+    points.addAll(in);
   }
 
   @Override
@@ -197,7 +209,7 @@ public final class InferredType implements ColumnType {
     Example formatted = examples.get(Look.FORMATTED_NUMBER);
     if (formatted != null) {
       throw refusal(
-          Stream.of(Look.FORMATTED_NUMBER), "is not plainly a number. " + formatted.advice);
+          Stream.of(Look.FORMATTED_NUMBER), "is not plainly a number. " + formatted.advice());
     }
     if (decimals > 0 && isKey) {
       throw refusal(
@@ -228,6 +240,18 @@ public final class InferredType implements ColumnType {
     }
   }
 
+  private void refuseDoubtfulPoints(Set<String> filesWithDecimals) {
+    Optional<Example> doubtful = points.firstDoubtful(filesWithDecimals);
+    if (guess == ScalarType.DOUBLE && doubtful.isPresent()) {
+      throw doubtful
+          .get()
+          .refusal(
+              column,
+              "has two readings in a file with semicolons. If its point groups thousands, pass --decimal-comma --thousands-separator \".\". If it marks decimals, pass --type %s=double"
+                  .formatted(column));
+    }
+  }
+
   private BulkException stray(String majority, Stream<Look> strays) {
     return refusal(
         strays,
@@ -237,11 +261,12 @@ public final class InferredType implements ColumnType {
   }
 
   private BulkException refusal(Stream<Look> looks, String problem) {
-    Example first =
-        looks.filter(examples::containsKey).map(examples::get).min(EARLIEST).orElseThrow();
-    return new BulkException(
-        "%s, line %s, column %s: %s %s. To keep the column as text, pass --type %s=string."
-            .formatted(first.file, first.line, column, BadCell.quote(first.text), problem, column));
+    return looks
+        .filter(examples::containsKey)
+        .map(examples::get)
+        .min(Example.EARLIEST)
+        .orElseThrow()
+        .refusal(column, problem);
   }
 
   private long count(Look... looks) {
@@ -250,7 +275,7 @@ public final class InferredType implements ColumnType {
 
   private synchronized void add(Look look, long count, Example example) {
     counts[look.ordinal()] += count;
-    examples.merge(look, example, (a, b) -> EARLIEST.compare(a, b) <= 0 ? a : b);
+    examples.merge(look, example, Example::orEarlier);
   }
 
   private synchronized void addScales(long seen, long shorter) {
@@ -258,11 +283,16 @@ public final class InferredType implements ColumnType {
     shorterScales |= shorter;
   }
 
+  private synchronized void addPoints(PointMeanings seen) {
+    points.addAll(seen);
+  }
+
   private final class Counting implements CellParser {
     private final String file;
     private final ScalarType type;
     private final long[] seen = new long[LOOKS.length];
     private final @Nullable Example[] first = new Example[LOOKS.length];
+    private final PointMeanings seenPoints = new PointMeanings();
     private long seenScales;
     private long seenShorter;
     private boolean fits = true;
@@ -304,6 +334,9 @@ public final class InferredType implements ColumnType {
         seenScales |= own;
         seenShorter |= own - bitOf(cell.scale() - cell.trailingZeros());
       }
+      if (cell.pointMayGroup()) {
+        seenPoints.note(cell, look, file, line);
+      }
       if (!type.append(cell, look, values)) {
         fits = false;
         values.addNull();
@@ -317,6 +350,7 @@ public final class InferredType implements ColumnType {
     @Override
     public boolean finish() {
       addScales(seenScales, seenShorter);
+      addPoints(seenPoints);
       for (Look look : LOOKS) {
         Example example = first[look.ordinal()];
         if (example != null) {

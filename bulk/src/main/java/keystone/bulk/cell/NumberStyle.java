@@ -71,6 +71,9 @@ public record NumberStyle(boolean decimalComma, @Nullable Character thousands) {
 
   /** What would let such a cell be read as a number. */
   String adviceFor(String cell) {
+    if (cell.chars().anyMatch(c -> c > '9' && Character.isDigit(c))) {
+      return "Write it with the digits 0 to 9";
+    }
     String text = usualForm(cell.toCharArray(), 0, cell.length());
     if (SIGNS_AND_UNITS.matcher(text.replaceFirst("^[-+]", "")).find()) {
       return "Write it with a plain sign and no unit";
@@ -98,7 +101,7 @@ public record NumberStyle(boolean decimalComma, @Nullable Character thousands) {
     int lastPoint = -1;
     for (int at = from; at < to; at++) {
       char c = chars[at];
-      if (c >= '0' && c <= '9') {
+      if (Character.isDigit(c)) {
         digit = true;
       } else if (c == '.') {
         if (lastPoint >= 0 && at - lastPoint != ".000".length()) {
@@ -123,6 +126,14 @@ public record NumberStyle(boolean decimalComma, @Nullable Character thousands) {
   }
 
   private static char usualForm(char c) {
-    return Character.isSpaceChar(c) ? ' ' : c == '\u2019' ? '\'' : c;
+    if (Character.isDigit(c)) {
+      return Character.forDigit(Character.digit(c, 10), 10);
+    }
+    return switch (c) {
+      case '\u2019' -> '\'';
+      case '\uFF0C' -> ',';
+      case '\uFF0E' -> '.';
+      default -> Character.isSpaceChar(c) ? ' ' : c;
+    };
   }
 }

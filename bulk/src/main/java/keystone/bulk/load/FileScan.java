@@ -70,7 +70,7 @@ final class FileScan<L extends Layout> {
         }
       }
     }
-    settle(false);
+    InferredType.settle(inferred, false);
   }
 
   void run(Workers workers, Sink<L> sink) throws IOException {
@@ -120,19 +120,11 @@ final class FileScan<L extends Layout> {
     crew.pool(
         out -> inferred.forEach(type -> type.writeCounts(out)),
         in -> inferred.forEach(type -> type.addCounts(in)));
-    boolean guessedRight = !settle(problems.count() == 0);
+    boolean guessedRight = !InferredType.settle(inferred, problems.count() == 0);
     if (guessedRight) {
       problems.addAll(objections);
     }
     problems.throwIfAny("Those rows cannot be read.");
     return guessedRight && typesHold.get();
-  }
-
-  private boolean settle(boolean whole) {
-    boolean changed = false;
-    for (InferredType type : inferred) {
-      changed |= type.settle(whole);
-    }
-    return changed;
   }
 }

@@ -18,7 +18,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class EndColumns {
   /** The names of the columns. Null stands for the one that a neo4j-admin header marks. */
-  record Choice(@Nullable String from, @Nullable String to) {}
+  record Choice(@Nullable String from, @Nullable String to) {
+    @Nullable Field startIn(Header header) {
+      return from == null ? header.withRole(Field.Role.START_ID) : header.named(from);
+    }
+
+    @Nullable Field endIn(Header header) {
+      if (to == null) {
+        return header.withRole(Field.Role.END_ID);
+      }
+      return to.equals(from) ? header.twinOf(header.named(to)) : header.named(to);
+    }
+  }
 
   /** One end's label, that label's key, and the column that the flag names. */
   record End(String label, @Nullable String key, @Nullable String column) {
@@ -155,6 +166,12 @@ final class EndColumns {
     List<Field> ends = fields.stream().filter(field -> isOnlyOf(to, from, field)).toList();
     starts.forEach(
         start -> ends.forEach(end -> pairs.add(new Pair(start, end, Kind.DIRECTION, true))));
+    // As in LDBC's Person.id|Person.id, where only the order can tell.
+    fields.stream()
+        .filter(field -> from.isNamedBy(field) && to.isNamedBy(field))
+        .map(field -> new Pair(field, header.twinOf(field), Kind.ROLE, true))
+        .filter(pair -> !pair.start.equals(pair.end))
+        .forEach(pairs::add);
     if (fields.size() > 1 && pairs.stream().noneMatch(this::leads)) {
       Field first = fields.get(0);
       Field second = fields.get(1);

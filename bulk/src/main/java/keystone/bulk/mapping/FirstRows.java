@@ -3,10 +3,13 @@ package keystone.bulk.mapping;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.Cell;
@@ -29,6 +32,17 @@ final class FirstRows {
       Pattern.compile("\\P{L}*[0-9]\\P{L}*|[^@\\s]+@[^@\\s]+|\\w+://.*|([^0-9]*+[0-9]){7}.*");
 
   private static final Pattern CODE = Pattern.compile("\\S*[0-9]{3}\\S*");
+
+  private static final Pattern ADDRESS = Pattern.compile("[^@\\s]+@[^@\\s]+");
+  private static final Pattern TRUTH = Pattern.compile("(?i)true|false");
+  private static final Pattern INTEGER = Pattern.compile("[0-9]{1,15}");
+
+  /** Such as K-4711, an IBAN or a UUID, but no date. */
+  private static final Pattern LETTERED_CODE =
+      Pattern.compile("\\p{L}++[-_]?[0-9]{3}[-\\w]*+|\\p{XDigit}{8}-[-\\p{XDigit}]{27}");
+
+  /** Numbers are taken for ids if chance would have made this many pairs of them equal. */
+  private static final int MISSING_PAIRS = 2;
 
   private static final Predicate<String> SMALL_START = Pattern.compile("^\\p{Ll}").asPredicate();
 
@@ -115,6 +129,47 @@ final class FirstRows {
     return !values.isEmpty()
         && IntStream.range(0, values.size())
             .allMatch(row -> values.get(row).equals(String.valueOf(first + row)));
+  }
+
+  /**
+   * Whether the column's values are all different, and are addresses, codes or shuffled numbers.
+   */
+  boolean identifyBy(Field field) {
+    List<String> values = valuesOf(field);
+    return values.size() > 1
+        && values.size() == valuesOf(header.fields().getFirst()).size()
+        && Set.copyOf(values).size() == values.size()
+        && (allUnder(field, ADDRESS.asMatchPredicate().or(LETTERED_CODE.asMatchPredicate()))
+            || (allUnder(field, INTEGER.asMatchPredicate())
+                && !countUp(field)
+                && areTooCloseForChance(values)));
+  }
+
+  /** Among n measurements in a range of r, about n * n / 2r pairs would be equal. */
+  private static boolean areTooCloseForChance(List<String> integers) {
+    LongSummaryStatistics all = integers.stream().mapToLong(Long::parseLong).summaryStatistics();
+    long range = all.getMax() - all.getMin() + 1;
+    return all.getCount() * all.getCount() >= 2 * MISSING_PAIRS * range;
+  }
+
+  /**
+   * The first column beside the key's whose heading is one of its values: a word that comes again
+   * under it, or an address or a truth value above others. Numbers and dates also head the columns
+   * of wide tables.
+   */
+  @Nullable Field headedByOwnValue(Field key) {
+    return header.fields().stream()
+        .filter(field -> !field.equals(key) && isHeadedByOwnValue(field))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isHeadedByOwnValue(Field field) {
+    String heading = field.heading();
+    return Stream.of(ADDRESS, TRUTH)
+            .map(Pattern::asMatchPredicate)
+            .anyMatch(kind -> kind.test(heading) && allUnder(field, kind))
+        || (!isValue(heading) && valuesOf(field).contains(heading));
   }
 
   boolean areNone() {

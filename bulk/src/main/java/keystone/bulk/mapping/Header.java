@@ -82,6 +82,12 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
     return named;
   }
 
+  /** The second of exactly two columns with this one's name, or else this one. */
+  Field twinOf(Field field) {
+    List<Field> alike = fields.stream().filter(other -> other.name().equals(field.name())).toList();
+    return alike.size() == 2 ? alike.getLast() : field;
+  }
+
   /** The columns that have a name, other than those in which a program has numbered the rows. */
   List<Field> withoutRowNumbers() {
     return fields.stream().filter(field -> !ColumnNames.isRowNumber(field.heading())).toList();

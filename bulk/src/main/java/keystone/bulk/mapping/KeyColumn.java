@@ -2,6 +2,7 @@ package keystone.bulk.mapping;
 
 import java.util.List;
 import java.util.Objects;
+import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class KeyColumn {
     if (value != null && !columns.isMentioned(value) && !ColumnNames.isRowNumber(value.heading())) {
       throw rows.looksLikeData(value, flagFor(key == null ? first : key));
     }
+    if (named) {
+      refuseRowWithName(key == null ? first : key);
+    }
     if (key != null) {
       if (isNamedLikeAKey(key) && !key.name().equals(declaredKey)) {
         requireHeader(key, ofSeveral);
@@ -58,6 +62,11 @@ final class KeyColumn {
       throw header.failure(
           "its keys may be in the first column or in %s. Name the column, as in %s or %s"
               .formatted(BadCell.quote(better.heading()), flagFor(better), flagFor(first)));
+    }
+    Field rival =
+        isNamedLikeAKey(first) || isIndex(first) || !rows.countUp(first) ? null : otherIds();
+    if (rival != null) {
+      throw numbersTheRows(first, rival);
     }
     return first;
   }
@@ -102,11 +111,25 @@ final class KeyColumn {
     if (keys.size() == 1 && first.heading().isEmpty()) {
       return keys.getFirst();
     }
-    throw header.failure(
+    throw numbersTheRows(first, keys.isEmpty() ? header.fields().get(1) : keys.getFirst());
+  }
+
+  /** A later column that could be the key by its values, unless its name says that it is none. */
+  private @Nullable Field otherIds() {
+    return header.fields().stream()
+        .skip(1)
+        .filter(field -> isNamedLikeAKey(field) || !ColumnNames.isUsual(field.name()))
+        .filter(rows::identifyBy)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private BulkException numbersTheRows(Field first, Field likelyKey) {
+    return header.failure(
         "its first column, %s, seems to number the rows. Name the column that holds the keys, as in %s or %s"
             .formatted(
                 BadCell.quote(first.heading()),
-                flagFor(keys.isEmpty() ? header.fields().get(1) : keys.getFirst()),
+                flagFor(likelyKey),
                 first.heading().isEmpty() ? "--rename 1=id" : flagFor(first)));
   }
 
@@ -120,15 +143,28 @@ final class KeyColumn {
    * The first line is a header if the user or the format says so, or if no row would be like it.
    */
   private void requireHeader(Field key, boolean ofSeveral) {
-    boolean declared =
-        header.file().isTyped()
-            || header.fields().stream()
-                .anyMatch(field -> field.type() != null || columns.isMentioned(field));
-    if (!declared && !isNoRow(key) && !(ofSeveral && rows.areNone())) {
+    if (!isDeclaredAHeader() && !isNoRow(key) && !(ofSeveral && rows.areNone())) {
       throw header.failure(
           "cannot tell whether its first line, %s, is a header or data. %s"
               .formatted(header.headings(), rows.advice(flagFor(key))));
     }
+  }
+
+  /**
+   * A key may be the word "id" or "name" too, so the rest of its line must not be like the rows.
+   */
+  private void refuseRowWithName(Field key) {
+    Field value =
+        isDeclaredAHeader() || rows.contrastWithHeader() ? null : rows.headedByOwnValue(key);
+    if (value != null) {
+      throw rows.looksLikeData(value, flagFor(key));
+    }
+  }
+
+  private boolean isDeclaredAHeader() {
+    return header.file().isTyped()
+        || header.fields().stream()
+            .anyMatch(field -> field.type() != null || columns.isMentioned(field));
   }
 
   /**

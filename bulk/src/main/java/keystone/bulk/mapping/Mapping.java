@@ -228,8 +228,8 @@ public final class Mapping {
       throw unnamedType(header);
     }
     Map<Integer, ColumnType> special = new HashMap<>();
-    IdColumn from = end(header, ends.from(), flag.from(), Role.START_ID, special);
-    IdColumn to = end(header, ends.to(), flag.to(), Role.END_ID, special);
+    IdColumn from = end(header, ends.startIn(header), flag.from(), special);
+    IdColumn to = end(header, ends.endIn(header), flag.to(), special);
     if (from.column() == to.column()) {
       throw header.failure("one column cannot hold both ends. Name each, as in Account.payer");
     }
@@ -249,11 +249,9 @@ public final class Mapping {
 
   private IdColumn end(
       Header header,
-      @Nullable String column,
+      @Nullable Field field,
       @Nullable LabelColumn flag,
-      Role role,
       Map<Integer, ColumnType> special) {
-    Field field = column == null ? header.withRole(role) : header.named(column);
     if (field == null) {
       throw header.failure(
           "edges need a column for each end, but it has only " + header.headings());

@@ -56,7 +56,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     private final CellParser[] parsers;
     private final ValueColumn[] columns;
     private final LongArrayList lines;
-    private final Cell cell = new Cell(options.numbers());
+    private final Cell cell = new Cell(options.numbers(), delimiter);
     private final boolean hasNullTexts = !options.nullTexts().isEmpty();
 
     private final RepeatedHeaders repeats;
