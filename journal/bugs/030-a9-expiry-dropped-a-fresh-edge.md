@@ -25,9 +25,22 @@ segments' bounds, but all of the edges if their times are floats. It was not mea
 closed until its session ends. Ordinary moves of a cutoff close nothing, and nor does a new length for a retention. At first that did, and
 `AbandonedWorkTest` showed a stalled call blocking its own correction.
 
-**What is left.** A number below a billion is no time from 2001 to 2096 in any unit, so nothing tells seconds of 1999 from milliseconds of 1970.
-If none of 10,000 sampled times is a number, the call now reads the whole type for one, which `RetentionFitTest` showed it did not. The commit does
-not, since that would close every large type of datetimes for a whole scan. So such a type's only number in a wrong unit is still lost if it is written
-between the call and its commit. That is a known issue.
+**Two gaps were left at first.** Both then lost an edge on real processes, and are closed.
+
+| Gap | Why it was left | Fix |
+|---|---|---|
+| If none of 10,000 sampled times was a number, the commit sought none, so one in a wrong unit that was written after the call expired | A large type of datetimes would be closed for a whole scan | Call and commit search in the same way. With 4 million datetimes, the commit took 486 ms in place of 15, in one run on three busy cores |
+| Seconds of 1999 passed for milliseconds of 1970 | Nothing seemed to tell them apart | Nothing need, unless the retention would keep 1999: under a shorter one the edge has expired either way. So a coarser unit's range now begins at the cutoff |
+
+The first draft of the test for the first gap passed on the old code, probably since its edge was in the sample. It now tries both orders of two vertices.
+
+**What is left.** A type with only `expireBefore` takes late edges and reports them, as the manual says: its numbers need not be times, so it has no unit to
+hold them to. For the same reason its cutoff does not judge numbers below a billion. Times of other types beyond the sample are not found, and are kept.
+
+**A retention that was set under slow clocks** still stops when they are put right. No new cure was built.
+[Believing the proxy](a7-one-proxys-clock.md) has lost data before, and [running on](a14-clocks-without-a-witness.md) breaks the promise that keeps an old backup's edges.
+`RetentionTest` now shows why the clocks cannot decide: it takes one cluster from slow clocks to right ones, and another from right ones to fast ones. Each sees the same leap.
+The first should catch up, and the second would lose every live edge if it did.
 
 **Tests.** Ten cases of `JudgedAtCommitTest` failed on the old code. `RetainedImportTest.soDoesAFirstCutoff` has the importer's side.
+Four cases of `RetentionFitTest` failed with the two gaps open.

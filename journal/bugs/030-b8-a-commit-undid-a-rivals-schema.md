@@ -16,10 +16,8 @@ from the retry.
 **A mistake.** The first version of the import's undo asked for the format level by a call that blocks, on the loop that had to answer it. So a
 failed import that had made an index hung, with its label closed. It was landed before `RivalImportTest` had run, which then found it.
 
-**Cost.** An `import --from` counts the rows of each label or type that it adds a rule to. The parts that need level 2 are decisions of the
-directory's state machine, which a rolling upgrade cannot change earlier.
+**Cost.** The parts that need level 2 are decisions of the directory's state machine, which a rolling upgrade cannot change earlier.
 
-**What is left.** A client's `CREATE CONSTRAINT ... IF NOT EXISTS` changes nothing, so a failed import cannot know of it, and still takes
-its constraint back if the label has gained no rows.
+**The undo has gone since.** It could not know of a client's `IF NOT EXISTS`, so an import now [publishes its schema last](030-b8-an-import-took-back-its-schema.md).
 
 **Tests.** Six cases of `CatalogCommitTest` failed on the old code. `KeyFenceTest`, `SettingTest` and `RivalImportTest` have the rest.

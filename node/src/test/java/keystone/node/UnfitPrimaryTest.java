@@ -34,6 +34,21 @@ final class UnfitPrimaryTest {
   }
 
   @Test
+  void itsPartitionsDoNotFillTheRoomOfEveryNode() {
+    SimCluster small = new SimCluster(1, 4, 8, NodeSettings.withMemory(256 << 10));
+    Ledger writes = new Ledger(small);
+    SimCluster.Machine cut = small.primaryOf(0);
+    cut.blobsReachable = false;
+    for (int second = 0; second < 200; second++) {
+      writes.write(second < 20 ? 5 : 20);
+      small.runFor(1_000);
+    }
+    // The check reads every copy, and that one needs the segments.
+    cut.blobsReachable = true;
+    writes.checkAll();
+  }
+
+  @Test
   void anOutageForAllMovesNoPrimary() {
     cluster.runFor(6_000);
     List<Placement> before = cluster.image().placements();

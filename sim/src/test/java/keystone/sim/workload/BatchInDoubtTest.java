@@ -26,6 +26,26 @@ final class BatchInDoubtTest {
           return commits.size() < 3 || !(from.startsWith("directory") && to.equals("proxy-0"));
         });
 
+    assertThirdIsInDoubtAndApplied();
+  }
+
+  @Test
+  void norIsOneThatTheDirectoryTookAsItsLogStalled() {
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, message) -> {
+          if (message instanceof Tick tick
+              && commits.addAll(tick.work().commits())
+              && commits.size() == 3) {
+            cluster.cluster.consensus().stallAppends(Duration.ofSeconds(28).toNanos());
+          }
+          return true;
+        });
+    assertThirdIsInDoubtAndApplied();
+  }
+
+  private void assertThirdIsInDoubtAndApplied() {
     assertThatThrownBy(() ->
             cluster.run(
                 0, "UNWIND range(1, 9) AS i CALL (i) { CREATE (:A) } IN TRANSACTIONS OF 1 ROW"))

@@ -68,6 +68,19 @@ final class ProxyClockTest {
     assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-48, 9_000})
+  void andGoesOnOnceThatProxyHasGone(int errorHours) {
+    cluster.setClockError(0, Duration.ofHours(errorHours));
+    cluster.run(0, RETAIN);
+    cluster.killProxy(0);
+    addEdge(595);
+    addEdge(0);
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[2]");
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
+  }
+
   @Test
   void aProxyThatIsAheadDoesNotMakeAJumpToItsTimeCredible() {
     Duration error = Duration.ofDays(400);
