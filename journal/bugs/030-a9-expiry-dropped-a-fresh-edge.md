@@ -32,6 +32,11 @@ closed until its session ends. Ordinary moves of a cutoff close nothing, and nor
 | If none of 10,000 sampled times was a number, the commit sought none, so one in a wrong unit that was written after the call expired | A large type of datetimes would be closed for a whole scan | Call and commit search in the same way. With 4 million datetimes, the commit took 486 ms in place of 15, in one run on three busy cores |
 | Seconds of 1999 passed for milliseconds of 1970 | Nothing seemed to tell them apart | Nothing need, unless the retention would keep 1999: under a shorter one the edge has expired either way. So a coarser unit's range now begins at the cutoff |
 
+A third tester, a model, found that a *shorter* retention that was called for on an empty type was not judged again, and expired all 100 edges that came
+before its commit. Its commit now looks again. `JudgedAtCommitTest` has the case, which failed before. Closing the type for that was tried, and `AbandonedWorkTest`
+again showed a stalled call blocking its correction. So edges that commit between that look and the command get past the guard, which is a known issue.
+They are in the right unit, and older than the retention that was asked for.
+
 The first draft of the test for the first gap passed on the old code, probably since its edge was in the sample. It now tries both orders of two vertices.
 
 **What is left.** A type with only `expireBefore` takes late edges and reports them, as the manual says: its numbers need not be times, so it has no unit to

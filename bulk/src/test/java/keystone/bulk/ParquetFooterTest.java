@@ -1,9 +1,15 @@
 package keystone.bulk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keystone.bulk.crew.Share;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +34,49 @@ final class ParquetFooterTest extends ImportFixture {
     give("unnamed-range-index");
     load();
     assertThat(cluster.graph()).hasSize(3).contains("A(id=10){rank=30}");
+  }
+
+  @Test
+  void unlessItDoesNotCountFromZeroAndAFlagAsksForIt() throws IOException {
+    String bytes = new String(FileFormsTest.resource("range-index.parquet"), ISO_8859_1);
+    String unnamed = bytes.replace("\"range\", \"name\": \"id\"", "\"range\", \"name\": null");
+    String file = file("a.parquet", unnamed.getBytes(ISO_8859_1));
+    nodes("A=" + file);
+    assertRefusal().contains("--nodes A.__index_level_0__=", "--nodes A.rank=");
+    nodes("A.__index_level_0__=" + file);
+    nodes("B.rank=" + file);
+    load();
+    assertThat(cluster.graph())
+        .hasSize(6)
+        .contains("A(__index_level_0__=10){rank=30}", "B(rank=30)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5%", "5%x", "5%de"})
+  void aPercentSignThatEscapesNothingStays(String value) throws IOException {
+    nodes("A=" + copy("range-index", "sample=" + value + "/0.parquet"));
+    types.put("sample", "string");
+    load();
+    assertThat(cluster.graph()).contains("A(id=10){rank=30, sample='" + value + "'}");
+  }
+
+  @Test
+  void partsThatListEqualFilesOfOtherFoldersLoadNothing() throws IOException {
+    List<String> files = new ArrayList<>();
+    for (int day = 1; day <= 8; day++) {
+      files.add(copy("unnamed-range-index", "day=" + day + "/0.parquet"));
+    }
+    String vertices = copy("unnamed-range-index", "a.parquet");
+    List<CompletableFuture<?>> both = new ArrayList<>();
+    for (List<String> order : List.of(files, files.reversed())) {
+      nodes("A=" + vertices);
+      edges("T:A.id:A.rank=" + String.join(",", order));
+      both.add(start(new Share("job", both.size(), 2)));
+      forgetFlags();
+    }
+    for (CompletableFuture<?> part : both) {
+      assertThatThrownBy(part::join).hasMessageContaining("in their order");
+    }
   }
 
   @Test

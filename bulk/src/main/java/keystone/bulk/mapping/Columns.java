@@ -139,6 +139,9 @@ final class Columns {
       if (type == null && field.index() == 0 && field.heading().isEmpty() && !isMentioned(field)) {
         type = _ -> ROW_NUMBERS;
       }
+      if (type == null && header.file().isUnnamedRange(field.heading()) && !isMentioned(field)) {
+        type = IGNORED;
+      }
       if (type == null && field.role() == Role.PROPERTY && !field.name().isEmpty()) {
         type =
             propertyType(

@@ -219,7 +219,9 @@ final class EndColumns {
 
   /** As in investorId,companyId: one has its end's label, and the other can only be the other. */
   private boolean areHalfNamed(Field first, Field second) {
-    boolean alone = header.fields().size() == 2;
+    boolean alone =
+        header.fields().stream().filter(f -> !header.file().isUnnamedRange(f.heading())).count()
+            == 2;
 
     boolean ends = EndNames.ALL.stream().anyMatch(names -> isPlainly(second, names.ends(), to));
     return (isNamedLikeAStart(first) && isOf(to, second))

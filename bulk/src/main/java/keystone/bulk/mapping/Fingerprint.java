@@ -31,6 +31,11 @@ public final class Fingerprint {
 
   private static String describe(Layout file) {
     InputFile input = file.cells().file();
-    return input.estimatedBytes() + " " + input.header() + " " + input.sampledChecksum();
+    return input.estimatedBytes()
+        + " "
+        + input.header()
+        + input.folderValues()
+        + " "
+        + input.sampledChecksum();
   }
 }

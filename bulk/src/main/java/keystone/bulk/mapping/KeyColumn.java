@@ -76,7 +76,8 @@ final class KeyColumn {
     return header.fields().stream()
         .filter(field ->
             (claimOf(field) > claimOf(first) && ColumnNames.endsInId(field.name()))
-                || (isIndex(field) && !isIndex(first)))
+                || (isIndex(field) && !isIndex(first))
+                || (header.file().isUnnamedIndex(field.heading()) && !isNamedLikeAKey(first)))
         .findFirst()
         .orElse(null);
   }

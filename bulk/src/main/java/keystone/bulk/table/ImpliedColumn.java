@@ -39,7 +39,10 @@ record ImpliedColumn(String name, LongFunction<@Nullable Object> values) {
     return columns;
   }
 
+  /** A name such as {@code 5%}, which no program has escaped, stays as it is. */
   private static String unescape(String name) {
-    return URLDecoder.decode(name.replace("+", "%2B"), StandardCharsets.UTF_8);
+    String escaped = name.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B");
+    String text = URLDecoder.decode(escaped, StandardCharsets.UTF_8);
+    return text.contains("\uFFFD") ? name : text;
   }
 }

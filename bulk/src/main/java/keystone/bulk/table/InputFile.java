@@ -32,6 +32,7 @@ public final class InputFile {
   private final List<String> header;
   private final CsvTable.@Nullable Format format;
   private final List<String> indexNames;
+  private final boolean hasUnnamedRange;
   private final int typedColumns;
   private final long estimatedBytes;
   private final long bufferBytes;
@@ -53,6 +54,7 @@ public final class InputFile {
       ParquetTable parquet = table instanceof ParquetTable typed ? typed : null;
       this.spans = parquet == null ? null : parquet.spans();
       this.indexNames = parquet == null ? List.of() : parquet.indexNames();
+      this.hasUnnamedRange = parquet != null && parquet.implies(PandasFooter.UNNAMED_INDEX);
       this.typedColumns = parquet == null ? 0 : parquet.typedColumns();
     } catch (IOException e) {
       throw unreadable(path, e);
@@ -112,6 +114,15 @@ public final class InputFile {
     return crc.getValue();
   }
 
+  /** What the names of its folders add to its rows. */
+  public List<String> folderValues() {
+    return isTyped()
+        ? ImpliedColumn.ofFolders(path, options.nullTexts()).stream()
+            .map(column -> String.valueOf(column.values().apply(0)))
+            .toList()
+        : List.of();
+  }
+
   /** Reads a whole file, for its CRC-32C. */
   public static long checksumOf(Path path) {
     CRC32C crc = new CRC32C();
@@ -156,6 +167,16 @@ public final class InputFile {
   /** Whether the file's writer says that this column identifies the rows. */
   public boolean isIndex(String heading) {
     return indexNames.contains(heading);
+  }
+
+  /** Whether it is an index of pandas' without a name, which holds either ids or row numbers. */
+  public boolean isUnnamedIndex(String heading) {
+    return isTyped() && heading.equals(PandasFooter.UNNAMED_INDEX);
+  }
+
+  /** Whether it is such an index that only the footer has, as in a slice of a table. */
+  public boolean isUnnamedRange(String heading) {
+    return hasUnnamedRange && isUnnamedIndex(heading);
   }
 
   public Table open() {

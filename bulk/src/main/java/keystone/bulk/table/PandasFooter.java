@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What pandas says of its table in a Parquet file's footer, with either of its engines. */
 final class PandasFooter {
+  /** What pandas calls an index without a name when it stores it as a column. */
+  static final String UNNAMED_INDEX = "__index_level_0__";
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final JsonNode root;
@@ -32,12 +35,19 @@ final class PandasFooter {
         .toList();
   }
 
-  /** An index that counts up evenly is kept only as its start and step. */
+  /**
+   * An index that counts up evenly is kept only as its start and step. The default one says
+   * nothing.
+   */
   Stream<ImpliedColumn> ranges(long rows) {
     return root.path("index_columns")
         .valueStream()
-        .filter(index -> index.path("name").isTextual())
-        .map(range -> new ImpliedColumn(range.path("name").asText(), valuesOf(range, rows)));
+        .filter(index ->
+            index.path("name").isTextual()
+                || index.path("start").asLong() != 0
+                || index.path("step").asLong(1) != 1)
+        .map(range ->
+            new ImpliedColumn(range.path("name").asText(UNNAMED_INDEX), valuesOf(range, rows)));
   }
 
   /** Each part of a partitioned table has the range of the whole, and not which rows it holds. */

@@ -94,6 +94,10 @@ final class ParquetTable implements Table {
     return typedColumns;
   }
 
+  boolean implies(String heading) {
+    return implied.stream().anyMatch(column -> column.name().equals(heading));
+  }
+
   List<ParquetSpan> spans() {
     return spans;
   }

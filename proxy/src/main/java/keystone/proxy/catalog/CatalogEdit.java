@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -65,8 +64,8 @@ public record CatalogEdit(
   }
 
   /** One that its commit brings up to date, and needs no type closed for. */
-  public CatalogEdit revised(Supplier<List<SessionCommand>> revision) {
-    return judgedAgain(Catalog.UNKNOWN, _ -> revision.get());
+  public CatalogEdit revised(Verdict revision) {
+    return judgedAgain(Catalog.UNKNOWN, revision);
   }
 
   /** What it does, and to what. Provisional ids are left out, since a replay may give others. */

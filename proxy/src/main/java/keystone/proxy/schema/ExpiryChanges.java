@@ -179,14 +179,12 @@ public record ExpiryChanges(
               new SessionCommand.SetRetention(type, stored.property(), due), firstCutoff);
         };
     CatalogEdit edit = edit(time, List.of(set, firstCutoff), action);
-    if (refusesOtherTimes(draft.base().time(type), retain.unit()) && !retain.allowsOtherTimes()) {
-      return edit.revised(upToDate);
-    }
-    return edit.judgedAgain(
-        type,
+    boolean staysFit =
+        refusesOtherTimes(draft.base().time(type), retain.unit()) && !retain.allowsOtherTimes();
+    CatalogEdit.Verdict verdict =
         latest -> {
           ExpiryFit again = fit.readBy(latest::apply);
-          if (!retain.allowsOtherTimes()) {
+          if (!staysFit && !retain.allowsOtherTimes()) {
             again.requirePastCutoff(retention.unit(), administration.latestCatalog().time(type));
             again.requireStillFit(retention);
           }
@@ -194,7 +192,9 @@ public record ExpiryChanges(
             again.requireSurvivor(atMost);
           }
           return upToDate.get();
-        });
+        };
+    // A new length closes nothing, or a call that has stalled would block its own correction.
+    return staysFit ? edit.revised(verdict) : edit.judgedAgain(type, verdict);
   }
 
   private static boolean refusesOtherTimes(@Nullable TimeProperty committed, Retention.Unit unit) {
