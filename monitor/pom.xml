@@ -61,5 +61,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>keystone</groupId>
+      <artifactId>keystone-simkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

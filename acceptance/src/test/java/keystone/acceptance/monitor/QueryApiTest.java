@@ -9,9 +9,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import keystone.acceptance.TestCluster;
 import keystone.model.ErrorCode;
@@ -109,6 +112,35 @@ final class QueryApiTest {
   }
 
   @Test
+  void aByteOrderMarkIsSkipped() throws IOException {
+    assertThat(first(post("", "\ufeff{`statement`: `RETURN 1`}", ROOT))).isOne();
+  }
+
+  @Test
+  void whatAloneExceedsItsTeamsMemoryIsNotRetryable() throws IOException {
+    run("CALL keystone.setUser('cy', {password: '" + PASSWORD + "', role: 'write'})", ROOT);
+    run("CALL keystone.setTeam('cy', {memoryBytes: 8388608})", ROOT);
+    String user = Http.basic("cy", PASSWORD);
+    IntFunction<String> write =
+        rows ->
+            "{`statement`: `UNWIND $rows AS r CREATE (:Large {r: r})`, `parameters`: {`rows`: "
+                + Collections.nCopies(rows, "`" + "x".repeat(1000) + "`")
+                + "}}";
+    assertThat(post("", write.apply(3000), user).body())
+        .contains(ErrorCode.LIMIT_EXCEEDED.status());
+
+    String open = "/tx/" + post("/tx", "", user).json().at("/transaction/id").asText();
+    assertThat(
+            Stream.generate(() -> post(open, write.apply(100), user))
+                .limit(100)
+                .filter(reply -> reply.status() != 202)
+                .findFirst()
+                .orElseThrow()
+                .body())
+        .contains(ErrorCode.LIMIT_EXCEEDED.status());
+  }
+
+  @Test
   void aRefusedRequestEndsItsTransaction() throws IOException {
     String tooLarge =
         "POST " + PATH + "%s HTTP/1.1\r\nHost: localhost\r\n%s\r\nContent-Length: 40000000\r\n\r\n";
@@ -121,9 +153,12 @@ final class QueryApiTest {
             open -> post(open, "{`impersonatedUser`: `ana`}", ROOT),
             open -> api.send("POST", PATH + open, "{}", ROOT, "Content-Type: text/plain"),
             open -> api.send("POST", "/db/other/query/v2" + open, "{}", ROOT, JSON),
+            open -> post(open, "{}", ROOT, "Cookie: " + "x".repeat(9000)),
+            open -> post(open, "{}", "Cookie: " + "x".repeat(9000), ROOT),
+            open -> api.named("other.test").send("POST", PATH + open, "{}", ROOT, JSON),
             open -> api.exchange(tooLarge.formatted(open, ROOT)))) {
       String open = begin("{`statement`: `CREATE (:Half)`}");
-      assertThat(request.apply(open).status()).isBetween(400, 415);
+      assertThat(request.apply(open).status()).isBetween(400, 421);
 
       assertThat(post(open + "/commit", "", ROOT).body()).contains("ClientError", "rolled back");
     }
@@ -233,6 +268,9 @@ final class QueryApiTest {
             "{`statement`: 1}",
             "[".repeat(5000),
             "{`statement`: `RETURN 1`} 2",
+            new String(
+                "{`statement`: `RETURN 1`}".getBytes(StandardCharsets.UTF_16LE),
+                StandardCharsets.UTF_8),
             "{`statement`: `RETURN $a`, `parameters`: {`a`: `rent\\ud83d`}}",
             "{`statement`: `RETURN $a`, `parameters`: {`a`: {`\\ude00`: 1}}}",
             "{`statement`: `RETURN $a`, `parameters`: {`a`: 99999999999999999999}}",

@@ -1,12 +1,11 @@
 package keystone.cypher.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +48,7 @@ final class ApocJson {
   }
 
   private static @Nullable Object parsed(Apoc call) {
-    Object value = JsonValues.read(LENIENT, call.text(0).getBytes(UTF_8), call.growth::add);
+    Object value = JsonValues.read(LENIENT, new StringReader(call.text(0)), call.growth::add);
     Class<?> wanted =
         call.function == ScalarFunction.CONVERT_FROM_JSON_MAP ? Map.class : List.class;
     return value == null ? null : call.as(wanted, value);

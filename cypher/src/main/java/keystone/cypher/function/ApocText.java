@@ -110,7 +110,15 @@ final class ApocText {
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw call.failure(e.getMessage());
     }
-    return matcher.appendTail(all).toString();
+    return whole(call, matcher.appendTail(all).toString());
+  }
+
+  /** Java looks behind by UTF-16 units, so a group there can hold half of a character. */
+  private static String whole(Apoc call, String text) {
+    if (!Strings.isWellFormed(text)) {
+      throw call.failure("a group of its pattern holds half of a surrogate pair");
+    }
+    return text;
   }
 
   /** After an empty match, Java tries again one unit on, which may be inside a character. */
@@ -157,7 +165,8 @@ final class ApocText {
       List<String> groups = new ArrayList<>();
       for (int group = 0; group <= matcher.groupCount(); group++) {
         call.growth.add(Growth.ENTRY_BYTES + 2L * (matcher.end(group) - matcher.start(group)));
-        groups.add(matcher.group(group));
+        String found = matcher.group(group);
+        groups.add(found == null ? found : whole(call, found));
       }
       ValueLimits.listSize(all.size() + 1L);
       all.add(groups);

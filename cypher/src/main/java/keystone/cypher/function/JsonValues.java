@@ -1,11 +1,17 @@
 package keystone.cypher.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,19 +35,27 @@ public final class JsonValues {
                   .build())
           .build();
 
+  private static final char BYTE_ORDER_MARK = '\ufeff';
+
   private JsonValues() {}
 
   /**
-   * Reads one value.
+   * Reads one value from UTF-8.
    *
    * @throws IllegalArgumentException if the text is anything else, or holds too large an integer or
    *     half of a character
    */
   public static @Nullable Object read(byte[] text, LongConsumer meter) {
-    return read(JSON, text, meter);
+    String start = new String(text, 0, Math.min(3, text.length), UTF_8);
+    int skipped = start.indexOf(BYTE_ORDER_MARK) == 0 ? 3 : 0;
+    return read(
+        JSON,
+        new InputStreamReader(
+            new ByteArrayInputStream(text, skipped, text.length), UTF_8.newDecoder()),
+        meter);
   }
 
-  static @Nullable Object read(JsonFactory syntax, byte[] text, LongConsumer meter) {
+  static @Nullable Object read(JsonFactory syntax, Reader text, LongConsumer meter) {
     try (JsonParser in = syntax.createParser(text)) {
       if (in.nextToken() == null) {
         throw new IllegalArgumentException("it is empty");
@@ -51,6 +65,8 @@ public final class JsonValues {
         throw new IllegalArgumentException("more follows its first value");
       }
       return value;
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("it has bytes of another encoding", e);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           e instanceof JacksonException json ? json.getOriginalMessage() : e.getMessage(), e);

@@ -45,7 +45,7 @@ final class JsonReader {
       }
       throw invalid("The request must be a JSON object");
     } catch (IllegalArgumentException e) {
-      throw invalid("The request is not valid JSON: " + e.getMessage());
+      throw invalid("The request is not valid JSON in UTF-8: " + e.getMessage());
     }
   }
 

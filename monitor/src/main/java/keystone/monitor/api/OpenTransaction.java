@@ -15,6 +15,7 @@ import keystone.monitor.http.Reply;
 import keystone.monitor.http.Site;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
@@ -72,6 +73,11 @@ final class OpenTransaction {
     return proxyLoop;
   }
 
+  /** For one of its requests. Any thread may ask. */
+  MemoryBudget.Account openMemory(TeamAccount team) {
+    return memory.openBeside(team);
+  }
+
   /** Takes a request, and who sent it. Any thread may ask. */
   boolean belongsTo(Identity identity, Site.Request request) {
     boolean owns = identity.continues(owner);
@@ -84,9 +90,12 @@ final class OpenTransaction {
   /**
    * A request of its owner was refused, perhaps before it was signed in or read. The rest must not
    * commit without that statement. Any thread may call it, before it sends the refusal.
+   *
+   * @param hasAllHeaders if not, the credential may be among the rest, and the id must stand for it
    */
-  void refused(Site.Request request) {
-    if (credentialOf(request).equals(credential)) {
+  void refused(Site.Request request, boolean hasAllHeaders) {
+    String given = credentialOf(request);
+    if (given.equals(credential) || (given.isEmpty() && !hasAllHeaders)) {
       proxyLoop
           .loop()
           .execute(() -> {
@@ -105,16 +114,17 @@ final class OpenTransaction {
   Reply serve(Exchange exchange, boolean commits) {
     requireNoCommit();
     if (busy) {
+      expire();
       throw JsonReader.invalid("The transaction was serving another request, and is rolled back");
     }
     busy = true;
+    mayHaveCommitted = commits;
     boolean staysOpen = false;
     try {
       endWatch();
       exchange.requireTerms(terms);
       // Parameters are kept for a replay.
       memory.charge((memory.usedBytes() == 0 ? OWN_BYTES : 0) + exchange.valueBytes());
-      mayHaveCommitted = commits;
       Reply reply =
           commits
               ? exchange.runLast(transaction)

@@ -3,7 +3,6 @@ package keystone.monitor.api;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpStatusClass;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import keystone.monitor.http.Site;
 import keystone.monitor.http.Visitors;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.bolt.Extras;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Transaction;
@@ -53,32 +53,51 @@ public final class QueryApi implements Site {
         () -> {
           try {
             Identity identity = visitors.signIn(head, proxyLoop);
-            var _ = owned(head, identity);
-            return allowance(head, budget.open(proxyLoop.teamOf(identity)));
+            return new BodyAllowance(head, openMemory(head, identity, proxyLoop));
           } catch (KeystoneException e) {
-            return _ -> Optional.of(finish(head, Exchange.failure(e)));
+            return _ -> Optional.of(forOrigin(head, Exchange.failure(e)));
           }
         });
   }
 
-  private Allowance allowance(Request head, MemoryBudget.Account memory) {
-    head.ended().thenRun(() -> memory.shrinkTo(0));
-    return bytes -> {
+  /** It counts with those of the request's body and transaction, which no retry would free. */
+  private MemoryBudget.Account openMemory(Request request, Identity sender, ProxyLoop proxyLoop) {
+    TeamAccount team = proxyLoop.teamOf(sender);
+    if (request.allowance() instanceof BodyAllowance body) {
+      return body.memory.openBeside(team);
+    }
+    OpenTransaction transaction = owned(request, sender);
+    return transaction == null ? budget.open(team) : transaction.openMemory(team);
+  }
+
+  /** Counts a large body against its sender's team. */
+  private final class BodyAllowance implements Allowance {
+    private final Request head;
+    private final MemoryBudget.Account memory;
+
+    BodyAllowance(Request head, MemoryBudget.Account memory) {
+      this.head = head;
+      this.memory = memory;
+      head.ended().thenRun(() -> memory.shrinkTo(0));
+    }
+
+    @Override
+    public Optional<Reply> refusalOf(long bytes) {
       if (bytes > MAX_REQUEST_BYTES) {
         String why =
             "A request may take at most "
                 + (MAX_REQUEST_BYTES >> 20)
                 + " MiB; send smaller batches";
         return Optional.of(
-            finish(head, Exchange.refusal(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, why)));
+            forOrigin(head, Exchange.refusal(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, why)));
       }
       try {
         memory.charge(2 * bytes - memory.usedBytes());
         return Optional.empty();
       } catch (KeystoneException e) {
-        return Optional.of(finish(head, Exchange.failure(e)));
+        return Optional.of(forOrigin(head, Exchange.failure(e)));
       }
-    };
+    }
   }
 
   @Override
@@ -89,11 +108,12 @@ public final class QueryApi implements Site {
             ? byHeaders(request, path)
             : Exchange.refusal(HttpResponseStatus.NOT_FOUND, "Post to /db/neo4j/query/v2");
     if (early != null) {
-      return CompletableFuture.completedFuture(finish(request, early));
+      return CompletableFuture.completedFuture(forOrigin(request, early));
     }
     OpenTransaction named = named(request);
     ProxyLoop proxyLoop = named == null ? proxyLoops.get() : named.proxyLoop();
-    return Fiber.submit(proxyLoop.loop(), () -> finish(request, serve(request, path, proxyLoop)));
+    return Fiber.submit(
+        proxyLoop.loop(), () -> forOrigin(request, serve(request, path, proxyLoop)));
   }
 
   private @Nullable OpenTransaction named(Request request) {
@@ -134,7 +154,7 @@ public final class QueryApi implements Site {
       Identity identity = visitors.signIn(request, proxyLoop);
       OpenTransaction transaction = owned(request, identity);
       Extras.database(Collections.singletonMap("db", path.group("db")));
-      MemoryBudget.Account memory = budget.open(proxyLoop.teamOf(identity));
+      MemoryBudget.Account memory = openMemory(request, identity, proxyLoop);
       request.ended().thenRunAsync(() -> memory.shrinkTo(0), proxyLoop.loop());
       Exchange exchange = new Exchange(request, proxyLoop.loop(), memory);
       if (path.group("tx") == null) {
@@ -153,7 +173,7 @@ public final class QueryApi implements Site {
                 identity,
                 request,
                 exchange.begin(proxyLoop, identity),
-                budget.open(proxyLoop.teamOf(identity)));
+                memory.openBeside(proxyLoop.teamOf(identity)));
       } else if (transaction == null || open.find(id) == null) {
         // It may also have ended while the request was being read.
         return open.missing(id, commits);
@@ -170,14 +190,13 @@ public final class QueryApi implements Site {
     }
   }
 
-  /** Every reply passes here. A refusal ends the transaction that its request was for. */
-  private Reply finish(Request request, Reply reply) {
-    OpenTransaction named =
-        reply.status().codeClass() == HttpStatusClass.SUCCESS ? null : named(request);
+  /** A refusal ends the transaction that its request was for. */
+  @Override
+  public void refused(Request head, boolean hasAllHeaders) {
+    OpenTransaction named = named(head);
     if (named != null) {
-      named.refused(request);
+      named.refused(head, hasAllHeaders);
     }
-    return forOrigin(request, reply);
   }
 
   /** Gives a site that the operator has named leave to send requests, and to read their replies. */

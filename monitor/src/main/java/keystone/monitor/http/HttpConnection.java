@@ -18,9 +18,11 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -79,7 +81,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
       // Pipelined requests would pile up replies for a client that need not read them.
       context.close();
     } else if (message.decoderResult().isFailure()) {
-      send(context, Reply.text(BAD_REQUEST, "That is not an HTTP request"), false);
+      if (message instanceof HttpRequest head) {
+        site.refused(requestOf(context, head), false);
+      }
+      String why =
+          message.decoderResult().cause() instanceof TooLongHttpHeaderException
+              ? "A request's headers may take at most 8 KiB"
+              : "That is not an HTTP request";
+      send(context, Reply.text(BAD_REQUEST, why), false);
     } else if (message instanceof HttpRequest head) {
       begin(context, head);
     } else if (message instanceof HttpContent part && body != null) {
@@ -108,36 +117,44 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     context.close();
   }
 
+  private static Site.Request requestOf(ChannelHandlerContext context, HttpRequest message) {
+    return new Site.Request(
+        context.channel().remoteAddress() instanceof InetSocketAddress far
+            ? far.getHostString()
+            : "",
+        isAnonymous(context.pipeline().get(SslHandler.class)),
+        message.method(),
+        new QueryStringDecoder(message.uri()).rawPath(),
+        message.headers(),
+        new byte[0],
+        null,
+        new CompletableFuture<>(),
+        new CompletableFuture<>());
+  }
+
   private void begin(ChannelHandlerContext context, HttpRequest message) {
     Site asked = hosts.test(message.headers().get(HttpHeaderNames.HOST, "")) ? site : MISDIRECTED;
-    Site.Request request =
-        new Site.Request(
-            context.channel().remoteAddress() instanceof InetSocketAddress far
-                ? far.getHostString()
-                : "",
-            isAnonymous(context.pipeline().get(SslHandler.class)),
-            message.method(),
-            new QueryStringDecoder(message.uri()).rawPath(),
-            message.headers(),
-            new byte[0],
-            new CompletableFuture<>(),
-            new CompletableFuture<>());
+    Site.Request request = requestOf(context, message);
     keepAlive = false;
     unanswered = request;
     body =
         new IncomingBody(
             context,
             () -> asked.allowanceFor(request),
-            whole -> {
+            (whole, allowance) -> {
               keepAlive = HttpUtil.isKeepAlive(message);
               working = true;
-              return asked.answer(request.with(whole));
+              return asked.answer(request.with(whole, allowance));
             });
     body.expect(HttpUtil.getContentLength(message, 0L))
         .exceptionally(HttpConnection::internalError)
         .thenAcceptAsync(
-            reply ->
-                send(context, reply, keepAlive).addListener(_ -> request.ended().complete(null)),
+            reply -> {
+              if (reply.status().codeClass() != HttpStatusClass.SUCCESS) {
+                site.refused(request, true);
+              }
+              send(context, reply, keepAlive).addListener(_ -> request.ended().complete(null));
+            },
             context.executor());
   }
 

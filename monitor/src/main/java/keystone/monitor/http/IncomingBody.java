@@ -9,7 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ final class IncomingBody {
 
   private final ChannelHandlerContext context;
   private final Supplier<CompletableFuture<Site.Allowance>> ask;
-  private final Function<byte[], CompletableFuture<Reply>> answer;
+  private final BiFunction<byte[], Site.@Nullable Allowance, CompletableFuture<Reply>> answer;
   private final CompletableFuture<CompletableFuture<Reply>> outcome = new CompletableFuture<>();
   private ByteBuf bytes = Unpooled.buffer(0);
   private Site.@Nullable Allowance allowance;
@@ -40,7 +40,7 @@ final class IncomingBody {
   IncomingBody(
       ChannelHandlerContext context,
       Supplier<CompletableFuture<Site.Allowance>> ask,
-      Function<byte[], CompletableFuture<Reply>> answer) {
+      BiFunction<byte[], Site.@Nullable Allowance, CompletableFuture<Reply>> answer) {
     this.context = context;
     this.ask = ask;
     this.answer = answer;
@@ -86,7 +86,9 @@ final class IncomingBody {
     } else if (ended) {
       byte[] whole = ByteBufUtil.getBytes(bytes);
       bytes = Unpooled.EMPTY_BUFFER;
-      outcome.complete(CompletableFuture.completedFuture(whole).thenCompose(answer));
+      outcome.complete(
+          CompletableFuture.completedFuture(whole)
+              .thenCompose(body -> answer.apply(body, allowance)));
     }
   }
 

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What an HTTP port serves. It is called on the port's loop. */
 public interface Site {
@@ -14,6 +15,7 @@ public interface Site {
    * A whole request.
    *
    * @param anonymous whether it came over TLS from a client that showed no certificate
+   * @param allowance what a large body was read under
    * @param abandoned completes if the client goes away before it is answered
    * @param ended completes once the reply has been sent, or could not be
    */
@@ -24,6 +26,7 @@ public interface Site {
       String path,
       HttpHeaders headers,
       byte[] body,
+      @Nullable Allowance allowance,
       CompletableFuture<?> abandoned,
       CompletableFuture<?> ended) {
     /** In lower case, and without its parameters. Empty if there is none. */
@@ -35,8 +38,9 @@ public interface Site {
           .toLowerCase(Locale.ROOT);
     }
 
-    Request with(byte[] whole) {
-      return new Request(clientHost, anonymous, method, path, headers, whole, abandoned, ended);
+    Request with(byte[] whole, @Nullable Allowance given) {
+      return new Request(
+          clientHost, anonymous, method, path, headers, whole, given, abandoned, ended);
     }
   }
 
@@ -53,4 +57,7 @@ public interface Site {
   }
 
   CompletableFuture<Reply> answer(Request request);
+
+  /** Comes before any reply but a success is sent, whoever made that reply. */
+  default void refused(Request head, boolean hasAllHeaders) {}
 }

@@ -76,6 +76,11 @@ public final class StatusPage implements Site {
   }
 
   @Override
+  public void refused(Request head, boolean hasAllHeaders) {
+    api.refused(head, hasAllHeaders);
+  }
+
+  @Override
   public CompletableFuture<Reply> answer(Request request) {
     if (QueryApi.serves(request)) {
       return api.answer(request);

@@ -113,6 +113,14 @@ public final class TransactionMeter implements Meter {
     stepExcused = stepExcused || reads > 0;
   }
 
+  /** A worker cannot be stopped, so this may come after the transaction's end. */
+  public void addWorkerTime(long nanos) {
+    cpuNanos += nanos;
+    if (closed) {
+      payRest(loop.nowNanos());
+    }
+  }
+
   /** They are paid for after the commit, since a wait now would hold locks and flushes. */
   @Override
   public void addWrites(int changes, long bytes) {
@@ -308,12 +316,16 @@ public final class TransactionMeter implements Meter {
     cpuNanos += writeNanos;
     long nowNanos = loop.nowNanos();
     addOwnWork(nowNanos);
+    payRest(nowNanos);
+    if (admitted) {
+      team.noteCost(cpuNanos, coldReads);
+    }
+  }
+
+  private void payRest(long nowNanos) {
     count();
     if (account.isLimited() && !turnedAway) {
       settle(nowNanos);
-    }
-    if (admitted) {
-      team.noteCost(cpuNanos, coldReads);
     }
   }
 

@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import java.util.concurrent.atomic.AtomicLong;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.waiting.Lifeline;
@@ -28,20 +27,16 @@ public final class Planning {
       return engine.prepare(text, catalog);
     }
     Loop clock = lifeline.loop();
-    AtomicLong nanos = new AtomicLong();
-    try {
-      return workers.call(
-          () -> {
-            long startNanos = clock.nowNanos();
-            try {
-              return engine.prepare(text, catalog);
-            } finally {
-              nanos.set(clock.nowNanos() - startNanos);
-            }
-          },
-          lifeline);
-    } finally {
-      meter.addRemoteWork(nanos.get(), 0);
-    }
+    return workers.call(
+        () -> {
+          long startNanos = clock.nowNanos();
+          try {
+            return engine.prepare(text, catalog);
+          } finally {
+            long nanos = clock.nowNanos() - startNanos;
+            clock.execute(() -> meter.addWorkerTime(nanos));
+          }
+        },
+        lifeline);
   }
 }

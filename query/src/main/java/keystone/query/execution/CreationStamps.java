@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * vertex in the next unless that has the same one.
  *
  * <p>Vertices get stamps only once the property has a name, which the first statement that needs
- * them makes. Whoever uses a key again has then either seen its delete, and so the name, or made
- * the delete itself, and then makes the name too.
+ * them or frees a key makes. So whoever uses a key again knows the name.
  */
 public final class CreationStamps {
   private static final long NONE = -1;

@@ -319,6 +319,10 @@ public final class Mutations {
     if (!entities.isDeleted(vertex)) {
       guard.deleting(vertex, entities::labels);
     }
+    Catalog catalog = execution.catalog();
+    if (catalog.key(vertex.label()) != null && CreationStamps.token(catalog) == Catalog.UNKNOWN) {
+      execution.graph().createStampToken();
+    }
     return entities.markDeleted(vertex);
   }
 
@@ -338,10 +342,6 @@ public final class Mutations {
 
   /** The row of a new vertex with a key. A statement's vertices share one stamp. */
   private PropertyMap stamped(VertexId vertex, PropertyMap row) {
-    if (writes.hasDeleted(vertex) && CreationStamps.token(execution.catalog()) == Catalog.UNKNOWN) {
-      // The first statement to need stamps may see the old vertex, and begin before this commits.
-      execution.graph().createStampToken();
-    }
     int token = CreationStamps.token(execution.catalog());
     if (token == Catalog.UNKNOWN) {
       return row;

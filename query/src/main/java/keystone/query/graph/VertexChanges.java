@@ -57,10 +57,6 @@ final class VertexChanges {
     rowAt = NOWHERE;
   }
 
-  boolean haveDeleted() {
-    return changes.stream().anyMatch(Change.DeleteVertex.class::isInstance);
-  }
-
   void edge(Change.EdgeChange change) {
     if (halfAt == null && change instanceof Change.AddEdge) {
       changes.add(change);

@@ -2,6 +2,7 @@ package keystone.query.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,7 @@ public final class WriteSet {
   private final ReadSet reads = new ReadSet();
   // By edge type. Only a MERGE that has matched an expiring edge adds any.
   private final Map<Integer, Set<VertexId>> namesForRenewals = new HashMap<>(0);
+  private final BitSet renewedTypes = new BitSet(0);
   private long sizeBytes;
   private long lockCount;
   private Map<Object, KeystoneException> breaches = Collections.emptyMap();
@@ -186,12 +188,6 @@ public final class WriteSet {
     return changes != null && changes.haveAdded(edgeId);
   }
 
-  /** Whether the transaction has deleted a vertex. */
-  public boolean hasDeleted(VertexId vertex) {
-    VertexChanges changes = byVertex.get(vertex);
-    return changes != null && changes.haveDeleted();
-  }
-
   /** Creates a vertex that the transaction saw to be absent, or replaces all its properties. */
   public void putVertex(VertexId vertex, PropertyMap properties) {
     of(vertex, properties).put(properties);
@@ -251,6 +247,10 @@ public final class WriteSet {
    * Notes a name that a MERGE would have held, had an edge of this type that it matched expired.
    */
   public void holdNameIfRenewed(int type, VertexId name) {
+    if (renewedTypes.get(type)) {
+      holdName(name);
+      return;
+    }
     sizeBytes +=
         namesForRenewals.computeIfAbsent(type, _ -> new LinkedHashSet<>()).add(name)
             ? VERTEX_BYTES
@@ -260,6 +260,7 @@ public final class WriteSet {
   /** Makes an edge's new time conflict with a MERGE for which that edge has expired (E6). */
   public void holdForRenewal(VertexId start, int type, VertexId end) {
     holdPair(start, type, end);
+    renewedTypes.set(type);
     Set<VertexId> names = namesForRenewals.remove(type);
     if (names != null) {
       names.forEach(this::holdName);

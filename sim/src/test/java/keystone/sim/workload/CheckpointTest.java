@@ -64,6 +64,18 @@ final class CheckpointTest {
   }
 
   @Test
+  void itsProjectionWritesNothingToAVertexThatHasSinceTakenAKey() {
+    cluster.run(0, "CALL keystone.checkpoint('c')");
+    cluster.run(0, "MATCH (a:A {id: 1}) DETACH DELETE a");
+    cluster.run(0, "CREATE (:A {id: 1})");
+    asOf("c", "CALL gds.graph.project('g', 'A', 'E')");
+
+    cluster.run(1, "CALL gds.degree.write('g', {writeProperty: 'risk'})");
+
+    assertThat(cluster.run(1, "MATCH (a:A) WHERE a.risk IS NULL RETURN a.id")).isEqualTo("[1]");
+  }
+
+  @Test
   void todaysRightsApply() {
     cluster.run(0, "CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
     Identity root = cluster.identityOf("root");
