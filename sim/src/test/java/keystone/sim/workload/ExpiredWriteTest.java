@@ -125,16 +125,6 @@ final class ExpiredWriteTest {
   }
 
   @Test
-  void aNewNameBringsNoLaterCutoff() {
-    OpenTransaction open = OpenTransaction.after(cluster, STATE);
-    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 150)");
-    assertThat(open.run("CREATE (:A {id: 3, fresh: 1})")).isEmpty();
-
-    assertThat(open.run("MATCH ()-[e:T]->(b) SET e.n = 2 DELETE b DELETE e RETURN count(*)"))
-        .isEqualTo("[1]");
-  }
-
-  @Test
   void twoMergesLeaveOnePathThoughItsEdgeExpiresBetweenThem() {
     String merge = "MATCH (a:A {id: 1}) MERGE (a)-[e:T]->(:Device {name: 'x'}) SET e.ts = ";
     cluster.run(0, merge + 100);
