@@ -267,6 +267,21 @@ final class EarlierReleaseFolderTest {
         .allMatch(at -> cluster.image().liveCopies(at) == (whole ? 3 : 0));
   }
 
+  @Test
+  void aPartitionWithNoLogLeftDoesNotHoldBackTheOthers() throws IOException {
+    writeLoneVerticesAndStop();
+    List<Integer> emptied = cluster.image().placement(0).targets();
+    cluster
+        .image()
+        .placement(0)
+        .inSync()
+        .forEach(copy -> cluster.machineOf(copy).disk = cluster.simulation.newDisk());
+    all.forEach(SimCluster.Machine::restart);
+    cluster.runFor(5_000);
+    assertThat(cluster.image().placements())
+        .allMatch(at -> (cluster.image().liveCopies(at) == 0) == emptied.containsAll(at.targets()));
+  }
+
   /**
    * Why the next cannot be mended. The first folders are whole and must be served, and the second
    * have lost a confirmed write. {@code CoveredCommitsTest} shows the same of the directory.

@@ -83,7 +83,10 @@ final class InheritedCopies {
       return Optional.empty();
     }
     Map<Integer, List<ReportHistory>> reports = new TreeMap<>();
-    byPartition.keySet().forEach(partition -> reports.put(partition, currentOf(partition)));
+    state
+        .image()
+        .placements()
+        .forEach(at -> reports.put(at.partition(), currentOf(at.partition())));
     List<ReportHistory> all = reports.values().stream().flatMap(List::stream).toList();
     // A partition that has no log left stays down by itself, and any commit may have been its own.
     Optional<Long> unlogged =
