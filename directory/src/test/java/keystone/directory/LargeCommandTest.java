@@ -10,9 +10,11 @@ import keystone.directory.client.ProxySession;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteWriter;
 import keystone.simkit.SimNetwork;
+import keystone.simkit.SimProcess;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
+import keystone.wire.directory.TickReply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +139,30 @@ final class LargeCommandTest {
     cluster.runMillis(1_000);
 
     assertThat(outcomes).containsExactly(new CommitOutcome.Committed(results.getFirst().version()));
+  }
+
+  @Test
+  void theLargeCatalogThatResultsGoesBackToAFarCommandOnce() {
+    SimProcess far = cluster.spawn("far");
+    ProxySession command = new ProxySession(far, far, cluster.members, null, () -> Long.MAX_VALUE);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, message) -> {
+          boolean large =
+              to.equals("far")
+                  && message instanceof TickReply reply
+                  && reply.delta().length > 100_000;
+          copies += large ? 1 : 0;
+          return !large || arriving;
+        });
+    command.submit(new SessionCommand.MakeTokens(List.of(), List.of(), manyNames()), results::add);
+    cluster.runMillis(1_000);
+    assertThat(copies).isOne();
+
+    arriving = true;
+    cluster.runMillis(2_000);
+    assertThat(results).hasSize(1);
   }
 
   private static List<String> manyNames() {

@@ -23,6 +23,7 @@ import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
+import keystone.wire.directory.WorkDeadline;
 import keystone.wire.health.Laggards;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,9 @@ final class TickService {
    */
   private static final long FENCE_GRACE_NANOS = SECONDS.toNanos(30);
 
+  /** Half a megabit a second, since an operator may run a command far from the cluster. */
+  private static final long SLOW_NANOS_PER_BYTE = 16_000;
+
   private static final class Watch {
     final Patience patience;
     final Uploads uploads = new Uploads();
@@ -45,6 +49,10 @@ final class TickService {
     boolean heard;
     boolean serving;
     long oldestSnapshot;
+
+    // The latest large delta that was sent to a command, and until when it may be on its way.
+    long sentImageVersion;
+    long arrivesByNanos;
 
     Watch(Patience patience) {
       this.patience = patience;
@@ -224,6 +232,10 @@ final class TickService {
       return;
     }
 
+    byte[] delta = live ? deltaFor(session, tick) : Deltas.NONE;
+    if (delta == null) {
+      return;
+    }
     long heardVersion = tick.witness().mark().version();
 
     to.send(
@@ -239,7 +251,7 @@ final class TickService {
             clock.time(),
             deadlines.grant(),
             laggards.relieved(),
-            live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
+            delta,
             session.firstResult(),
             session.results(),
             live
@@ -247,6 +259,25 @@ final class TickService {
                 : DecisionUpdate.whole(state.version(), session.decisions()),
             state.outliers().after(heardVersion),
             state.values().after(heardVersion)));
+  }
+
+  /**
+   * Null while a large one may be on its way to a command, whose every tick would otherwise put
+   * another copy on a slow link (W17). A proxy cannot wait so long for one that was lost.
+   */
+  private byte @Nullable [] deltaFor(Session session, Tick tick) {
+    Watch watch = watch(session);
+    if (tick.imageVersion() < watch.sentImageVersion
+        && loop.nowNanos() - watch.arrivesByNanos < 0) {
+      return null;
+    }
+    byte[] delta = deltas.since(tick.imageVersion());
+    long transferNanos = delta.length * SLOW_NANOS_PER_BYTE;
+    if (transferNanos > SILENCE_NANOS && session.asProxy() == null) {
+      watch.sentImageVersion = deltas.version();
+      watch.arrivesByNanos = loop.nowNanos() + Math.min(transferNanos, 2 * WorkDeadline.LIFE_NANOS);
+    }
+    return delta;
   }
 
   /**
@@ -269,6 +300,7 @@ final class TickService {
     for (Watch watch : watches.values()) {
       if (peer.equals(watch.peer)) {
         watch.peer = null;
+        watch.sentImageVersion = 0;
         watch.patience.disconnected(loop.nowNanos());
       }
     }
