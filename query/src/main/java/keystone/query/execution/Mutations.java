@@ -108,7 +108,7 @@ public final class Mutations {
     entities.keyGiven(standIn, vertex);
     unique.forget(standIn);
     unique.creating(vertex);
-    writes.putVertex(vertex, stamped(vertex, row));
+    writes.putVertex(vertex, stamped(row));
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
       unique.moved(edge);
@@ -124,7 +124,7 @@ public final class Mutations {
       marks += isHidden(row.keyAt(i)) ? 1 : 0;
     }
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
-    writes.putVertex(vertex, keyed ? stamped(vertex, row) : row);
+    writes.putVertex(vertex, keyed ? stamped(row) : row);
     unique.creating(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
@@ -341,7 +341,7 @@ public final class Mutations {
   }
 
   /** The row of a new vertex with a key. A statement's vertices share one stamp. */
-  private PropertyMap stamped(VertexId vertex, PropertyMap row) {
+  private PropertyMap stamped(PropertyMap row) {
     int token = CreationStamps.token(execution.catalog());
     if (token == Catalog.UNKNOWN) {
       return row;
