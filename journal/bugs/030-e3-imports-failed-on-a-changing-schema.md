@@ -21,7 +21,6 @@ A script showed both on real processes before the change, and neither after.
 
 | Report | Finding |
 |---|---|
-| A second import behind a bucket of 1 MB/s failed on a read that waited 20 s | Not reproduced in one run before these changes: it succeeded after 104 s. Its reads now fall back on ones that wait |
 | An index that was created empty is "selective" for good | That only makes commits list its values, and a locator may name any number of partitions. Filled with one value, such an index counted all 1,005,000 vertices. The cost of the listing is still unmeasured |
 | A type cannot both expire and have a unique constraint | Expiry writes nothing, so entries would keep values taken (U9). It is a stated limit with its own error. Not run again |
 | Copying all properties of a vertex with an old empty name fails | [By design](empty-property-name.md): the name may not be written, and dropping it would lose a value. Not run again |

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
@@ -37,6 +38,9 @@ public class ClusterImportTarget implements ImportTarget {
   private static final Projection KEYS = new Projection(true, false, new int[0], false, false);
   private static final Limit ONE = new Limit(1, Limit.ANY_ORDER, false);
   private static final int[] NOTHING = {};
+
+  /** Each may wait for 20 s. The nodes keep what they have fetched meanwhile. */
+  private static final int MAX_READ_ATTEMPTS = 10;
 
   private final ClusterSession session;
   private final int partitionCount;
@@ -115,49 +119,27 @@ public class ClusterImportTarget implements ImportTarget {
   @Override
   public @Nullable VertexId anyVertex(int label) {
     ReadSpec scan = new ReadSpec.Scan(label, List.of(), ONE, KEYS);
-    return firstRows(scan).map(rows -> rows.vertices().get(0)).orElse(null);
+    return read(reader -> firstRows(reader, scan)).map(rows -> rows.vertices().get(0)).orElse(null);
   }
 
   @Override
   public void scan(ReadSpec scan, Consumer<Rows> sink) {
     try {
-      scan(scan, partitionCount, sink);
+      readOnce(pinned -> drain(pinned.reader(), scan, sink));
     } catch (KeystoneException e) {
-      if (e.code() != ErrorCode.UNAVAILABLE) {
+      if (!mayBeSlowness(e)) {
         throw e;
       }
       // A slow bucket may outlast a read's patience if every node fetches at once.
-      scan(scan, 1, sink);
+      IntStream.range(0, partitionCount)
+          .forEach(
+              at -> readPatiently(pinned -> drain(pinned.ofPartitions(at, at + 1), scan, sink)));
     }
-  }
-
-  private void scan(ReadSpec scan, int partitionsAtOnce, Consumer<Rows> sink) {
-    session.run(cluster ->
-        cluster.readPinned(pinned -> {
-          for (int from = 0; from < partitionCount; from += partitionsAtOnce) {
-            Administration.Reader reader = pinned.ofPartitions(from, from + partitionsAtOnce);
-            try (Read read = reader.open(scan, ReadInput.NONE)) {
-              for (Rows rows = read.next(); rows != null; rows = read.next()) {
-                sink.accept(rows);
-              }
-            }
-          }
-          return true;
-        }));
   }
 
   @Override
   public BitSet existing(VertexColumn vertices) {
-    try {
-      return session.call(cluster -> cluster.read(reader -> existing(reader, vertices)));
-    } catch (KeystoneException e) {
-      if (e.code() != ErrorCode.OVERLOADED && e.code() != ErrorCode.UNAVAILABLE) {
-        throw e;
-      }
-      // The import's own workers can crowd a cold disk. A pinned read waits that out.
-      return session.call(
-          cluster -> cluster.readPinned(pinned -> existing(pinned.reader(), vertices)));
-    }
+    return read(reader -> existing(reader, vertices));
   }
 
   @Override
@@ -253,8 +235,48 @@ public class ClusterImportTarget implements ImportTarget {
     return Objects.requireNonNull(fence, "no fence is held");
   }
 
-  private Optional<Rows> firstRows(ReadSpec scan) {
-    return session.call(cluster -> cluster.read(reader -> firstRows(reader, scan)));
+  /** Most reads are quick, and need no pin. */
+  private <T> T read(Function<Administration.Reader, T> work) {
+    try {
+      return session.call(cluster -> cluster.read(work));
+    } catch (KeystoneException e) {
+      if (!mayBeSlowness(e)) {
+        throw e;
+      }
+      return readPatiently(pinned -> work.apply(pinned.reader()));
+    }
+  }
+
+  /** A slow bucket or a crowded disk must not throw away all that the import has parsed. */
+  private <T> T readPatiently(Function<Administration.Pinned, T> work) {
+    for (int attempt = 1; ; attempt++) {
+      // This fails if it is the directory that does not answer.
+      var _ = catalog();
+      try {
+        return readOnce(work);
+      } catch (KeystoneException e) {
+        if (!mayBeSlowness(e) || attempt == MAX_READ_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private <T> T readOnce(Function<Administration.Pinned, T> work) {
+    return session.call(cluster -> cluster.readPinned(work));
+  }
+
+  private static boolean mayBeSlowness(KeystoneException failure) {
+    return failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.OVERLOADED;
+  }
+
+  private static boolean drain(Administration.Reader reader, ReadSpec scan, Consumer<Rows> sink) {
+    try (Read read = reader.open(scan, ReadInput.NONE)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        sink.accept(rows);
+      }
+    }
+    return true;
   }
 
   private static Optional<Rows> firstRows(Administration.Reader reader, ReadSpec scan) {

@@ -48,6 +48,7 @@ import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
 import keystone.wire.storage.BucketResidue;
+import keystone.wire.storage.ReadReply;
 
 /** One cluster of an {@link Estate}, with what its operator can do to it. */
 final class Site {
@@ -273,7 +274,15 @@ final class Site {
     return Instant.ofEpochMilli(session.call(_ -> session.loop().epochMillis()));
   }
 
-  private <T> T command(Function<ClusterSession, T> work) {
+  /** As behind a slow bucket, nodes answer no read for a while, though they are alive. */
+  void stallReads(Duration duration) {
+    long endNanos = simulation.nowNanos() + duration.toNanos();
+    simulation
+        .network()
+        .setTap((_, _, sent) -> !(sent instanceof ReadReply) || simulation.nowNanos() > endNanos);
+  }
+
+  <T> T command(Function<ClusterSession, T> work) {
     SimProcess process = simulation.newProcess("command-" + commands++);
     Loop loop = estate.shared(process);
     try {
