@@ -29,7 +29,7 @@ Typing each folder's value by itself would have made `zip=01067` text and `zip=1
 |---|---|
 | Two parts listed equal files of `day=1` to `day=8` in different orders, and loaded some days twice and others never | Parts compare the folders' values too |
 | An index of 10, 20, 30 without a name was dropped, and the first column became the key | It is asked about, as in CSV. So is a stored one |
-| A file in the folder `sample=5%` was refused as unreadable | A percent sign that escapes nothing stays |
+| A file in the folder `sample=5%` was refused as unreadable | A percent sign that escapes nothing stays. The value is text: at first it was refused as a doubtful number |
 
 **Not changed.** Graphs that were loaded wrongly cannot be recognised, and must be loaded again. CSV files in such folders get no columns from
 them. DuckDB's `TIMETZ` loses its offset when DuckDB writes it, so two different times have the same bytes.

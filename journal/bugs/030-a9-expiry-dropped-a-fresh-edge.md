@@ -37,6 +37,9 @@ before its commit. Its commit now looks again. `JudgedAtCommitTest` has the case
 again showed a stalled call blocking its correction. So edges that commit between that look and the command get past the guard, which is a known issue.
 They are in the right unit, and older than the retention that was asked for.
 
+That tester also found that a misspelt property committed on a type that had gained its first edges since the call, and could then never be changed. Release 0.3.0 had
+refused that of a retention. The commit now judges the spelling again, of a first cutoff too. Both cases of `JudgedAtCommitTest` failed before.
+
 The first draft of the test for the first gap passed on the old code, probably since its edge was in the sample. It now tries both orders of two vertices.
 
 **What is left.** A type with only `expireBefore` takes late edges and reports them, as the manual says: its numbers need not be times, so it has no unit to

@@ -18,6 +18,9 @@ failed import that had made an index hung, with its label closed. It was landed 
 
 **Cost.** The parts that need level 2 are decisions of the directory's state machine, which a rolling upgrade cannot change earlier.
 
+**Not changed.** A later tester (a model) showed that an open `DROP CONSTRAINT` of a key drops an identical one that a rival has dropped and declared again.
+A key has no id and its label must be empty, so nothing tells the two apart. Drop, declare, drop is a serial order with just those answers.
+
 **The undo has gone since.** It could not know of a client's `IF NOT EXISTS`, so an import now [publishes its schema last](030-b8-an-import-took-back-its-schema.md).
 
 **Tests.** Six cases of `CatalogCommitTest` failed on the old code. `KeyFenceTest`, `SettingTest` and `RivalImportTest` have the rest.

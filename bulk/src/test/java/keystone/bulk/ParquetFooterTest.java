@@ -55,7 +55,6 @@ final class ParquetFooterTest extends ImportFixture {
   @ValueSource(strings = {"5%", "5%x", "5%de"})
   void aPercentSignThatEscapesNothingStays(String value) throws IOException {
     nodes("A=" + copy("range-index", "sample=" + value + "/0.parquet"));
-    types.put("sample", "string");
     load();
     assertThat(cluster.graph()).contains("A(id=10){rank=30, sample='" + value + "'}");
   }

@@ -205,6 +205,11 @@ public final class Cell {
     return !isBlank() && look() != Look.TEXT;
   }
 
+  /** Whether it is a number only in another style, or with a unit. */
+  public boolean isFormattedNumber() {
+    return !isBlank() && look() == Look.FORMATTED_NUMBER;
+  }
+
   /** Whether it is what a spreadsheet's row of totals starts with. */
   boolean namesATotal() {
     return isWord("total") || isWord("totals") || isWord("grand total") || isWord("subtotal");

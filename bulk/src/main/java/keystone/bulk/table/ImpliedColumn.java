@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import keystone.bulk.cell.Cell;
+import keystone.bulk.cell.NumberStyle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +35,15 @@ record ImpliedColumn(String name, LongFunction<@Nullable Object> values) {
         break;
       }
       String text = unescape(folder.group(2));
-      Untyped value = text.equals(NO_VALUE) || nullTexts.contains(text) ? null : new Untyped(text);
+      Object value = text.equals(NO_VALUE) || nullTexts.contains(text) ? null : valueOf(text);
       columns.addFirst(new ImpliedColumn(unescape(folder.group(1)), _ -> value));
     }
     return columns;
+  }
+
+  /** Programs write numbers plainly there, so {@code 5%} was text. */
+  private static Object valueOf(String text) {
+    return new Cell(NumberStyle.PLAIN).set(text).isFormattedNumber() ? text : new Untyped(text);
   }
 
   /** A name such as {@code 5%}, which no program has escaped, stays as it is. */

@@ -59,7 +59,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
 
   /** Nothing refuses other transactions' times until a retention has been committed. */
   void requireStillFit(Retention retention) {
-    refuse(misfitAmong(stored.sample(), retention));
+    refuse(misfit(retention, stored.sample()));
   }
 
   /** For a cutoff that leaps. Others are raised every few seconds, and read no edges. */
@@ -74,9 +74,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   void requireStillFit(TimeKind kind, TimePoint cutoff) {
-    if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), withCoarserUnits(stored.sample(), cutoff.whole()));
-    }
+    requireFit(kind, cutoff);
   }
 
   /** The sample, and from beyond it a time of each unit that the cutoff would expire whole. */

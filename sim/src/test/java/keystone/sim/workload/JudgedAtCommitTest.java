@@ -86,6 +86,15 @@ final class JudgedAtCommitTest {
     assertThat(open.commit()).contains(refusal);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {RETAIN, EXPIRE})
+  void soIsThePropertysSpelling(String setting) {
+    OpenTransaction open = OpenTransaction.after(cluster, setting.replace("'ts'", "'tz'"));
+    cluster.run(0, "CREATE ()-[:T {ts: timestamp()}]->()");
+    assertThat(open.commit()).contains("No edge of 'T' has");
+    assertThat(cluster.catalog().timeProperties()).isEmpty();
+  }
+
   @Test
   void soIsAShorterRetentionThatWasCalledForWhileThereWereNoEdges() {
     cluster.run(0, RETAIN.replace("PT1H", "P365D"));
