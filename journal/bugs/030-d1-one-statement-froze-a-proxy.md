@@ -27,4 +27,4 @@ The ten searches of `LargeArgumentsTest` all timed out on the old code, where ea
 tester's script. At first the searches passed in milliseconds, because the schema in memory
 made a range index of a full-text one, and any refusal counted. They now accept only an answer, a timeout or a limit.
 
-**Not done.** Storage nodes still analyse one text without a pause.
+Storage nodes [were mended later](030-d1-a-long-text-held-a-node.md).

@@ -47,7 +47,7 @@ class EvaluationTest {
           -9223372036854775808 / -1                                   @ ARITHMETIC
           abs(-9223372036854775808)                                   @ ARITHMETIC
           1 % 0                                                       @ ARITHMETIC
-          date('2023-02-29')                                          @ ARGUMENT
+          date('2023-02-29')                                          @ SYNTAX
           date({year: 2024, day: 3})                                  @ ARGUMENT
           range(-9223372036854775808, 9223372036854775807)            @ LIMIT_EXCEEDED
           'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' =~ '(.*a){25}b'  @ LIMIT_EXCEEDED

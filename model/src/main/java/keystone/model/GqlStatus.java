@@ -26,6 +26,7 @@ public enum GqlStatus {
   INDEX_NAME_TAKEN("22N71", "duplicated index name"),
   NOT_UNIQUE("22N79", "property uniqueness constraint violated"),
   MIXED_STATEMENTS("25N01", "invalid combination of statement types"),
+  CONFLICTING_STATE("25N11", "conflicting transaction state"),
   ENTITY_REMOVED("25N13", "cannot access entity after removal"),
   TERMINATED("25N14", "transaction termination client error"),
   NEEDS_AUTO_COMMIT("25N17", "implicit transaction required"),

@@ -263,7 +263,6 @@ final class WritesTest {
     assertMatchesNothing(
         statement,
         "MATCH (a:Account)",
-        "MATCH (a:%)",
         "WITH a AS b, a MATCH (b:Account)",
         "WITH a WHERE EXISTS { (a:Account) }");
   }
@@ -275,8 +274,8 @@ final class WritesTest {
         "CALL (a) { DETACH DELETE a } IN TRANSACTIONS WITH a # RETURN count(*)",
         "CALL (a) { DETACH DELETE a } IN TRANSACTIONS CALL (a) { # SET a.risk = 1 RETURN count(*) AS n } IN TRANSACTIONS RETURN n"
       })
-  void aVertexThatAnEarlierBatchDeletedMatchesNoKey(String statement) {
-    assertMatchesNothing(statement, "MATCH (a {id: 3})", "MATCH (a) WHERE a.id > 2");
+  void aVertexThatAnEarlierBatchDeletedMatchesNoKeyOrWildcard(String statement) {
+    assertMatchesNothing(statement, "MATCH (a {id: 3})", "MATCH (a) WHERE a.id > 2", "MATCH (a:%)");
   }
 
   private void assertMatchesNothing(String statement, String... matches) {

@@ -3,6 +3,7 @@ package keystone.cypher.function;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import keystone.model.GqlStatus;
+import keystone.model.KeystoneException;
 
 /** The functions on numbers. */
 final class Maths {
@@ -62,8 +63,11 @@ final class Maths {
   }
 
   private static RoundingMode mode(String name) {
+    if (name.equals(RoundingMode.UNNECESSARY.name())) {
+      throw KeystoneException.unsupported("The rounding mode UNNECESSARY");
+    }
     for (RoundingMode mode : RoundingMode.values()) {
-      if (mode != RoundingMode.UNNECESSARY && mode.name().equals(name)) {
+      if (mode.name().equals(name)) {
         return mode;
       }
     }

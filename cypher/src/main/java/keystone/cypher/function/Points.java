@@ -22,7 +22,10 @@ public final class Points {
       if (entry.getValue() == null) {
         return null;
       }
-      fields.put(Strings.lowerAscii((String) entry.getKey()), entry.getValue());
+      if (fields.put(Strings.lowerAscii((String) entry.getKey()), entry.getValue()) != null) {
+        throw Errors.argument(
+            GqlStatus.INVALID_TEMPORAL, "The field " + entry.getKey() + " is given twice");
+      }
     }
     boolean cartesian = fields.containsKey("x") && fields.containsKey("y");
     Number x = field(fields, cartesian ? "x" : "longitude", Number.class);

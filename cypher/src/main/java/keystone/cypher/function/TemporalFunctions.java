@@ -24,7 +24,7 @@ final class TemporalFunctions {
     try {
       return call(function, arguments, clock);
     } catch (DateTimeException e) {
-      throw Errors.argument(BadField.statusOf(e), String.valueOf(e.getMessage()));
+      throw BadField.asError(e);
     } catch (ArithmeticException e) {
       throw Errors.arithmetic(GqlStatus.DURATION_OVERFLOW, e);
     }

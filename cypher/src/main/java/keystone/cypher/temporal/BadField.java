@@ -1,21 +1,32 @@
 package keystone.cypher.temporal;
 
 import java.time.DateTimeException;
+import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
+import keystone.model.KeystoneException;
 
-/** A field that a temporal value does not have, or whose value is of the wrong type. */
+/** A failure to make a temporal value, for which Neo4j has a code or a status of its own. */
 public final class BadField extends DateTimeException {
   private static final long serialVersionUID = 1L;
 
+  private final ErrorCode code;
   private final GqlStatus status;
 
   BadField(GqlStatus status, String message) {
+    this(ErrorCode.ARGUMENT, status, message);
+  }
+
+  BadField(ErrorCode code, GqlStatus status, String message) {
     super(message);
+    this.code = code;
     this.status = status;
   }
 
-  /** The status of any failure to make a temporal value. */
-  public static GqlStatus statusOf(DateTimeException failure) {
-    return failure instanceof BadField bad ? bad.status : GqlStatus.INVALID_TEMPORAL;
+  /** What a client is told of any failure to make a temporal value. */
+  public static KeystoneException asError(DateTimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return failure instanceof BadField bad
+        ? new KeystoneException(bad.code, bad.status, message)
+        : new KeystoneException(ErrorCode.ARGUMENT, GqlStatus.INVALID_TEMPORAL, message);
   }
 }

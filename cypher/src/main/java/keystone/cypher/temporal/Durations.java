@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Map;
+import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.value.CypherDuration;
 
@@ -114,7 +115,9 @@ public final class Durations {
       case Number amount -> decimal(amount).multiply(new BigDecimal(unit));
       default ->
           throw new BadField(
-              GqlStatus.DURATION_FIELD_VALUE, "The field " + name + " must be a number");
+              ErrorCode.TYPE,
+              GqlStatus.DURATION_FIELD_VALUE,
+              "The field " + name + " must be a number");
     };
   }
 

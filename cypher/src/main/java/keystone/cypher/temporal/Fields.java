@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,12 @@ final class Fields {
   private final Map<String, @Nullable Object> left = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   Fields(Map<?, ?> map) {
-    map.forEach((name, value) -> left.put((String) name, value));
+    map.forEach((name, value) -> {
+      if (has((String) name)) {
+        throw new DateTimeException("The field " + name + " is given twice");
+      }
+      left.put((String) name, value);
+    });
   }
 
   static Fields withoutNulls(Map<?, ?> map) {
@@ -48,7 +54,9 @@ final class Fields {
     Object value = take(name);
     if (value != null && !(value instanceof Long)) {
       throw new BadField(
-          GqlStatus.TEMPORAL_FIELD_VALUE, "The field " + name + " must be an integer");
+          ErrorCode.TYPE,
+          GqlStatus.TEMPORAL_FIELD_VALUE,
+          "The field " + name + " must be an integer");
     }
     return (Long) value;
   }

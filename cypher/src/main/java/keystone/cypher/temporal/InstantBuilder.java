@@ -107,12 +107,13 @@ public final class InstantBuilder {
   }
 
   private static @Nullable Temporal epoch(Fields fields, ZoneId zone) {
-    Long seconds = fields.takeInteger("epochSeconds");
-    if (seconds != null) {
-      return Instant.ofEpochSecond(seconds).atZone(zone);
-    }
-    Long millis = fields.takeInteger("epochMillis");
-    return millis == null ? null : Instant.ofEpochMilli(millis).atZone(zone);
+    boolean inSeconds = fields.has("epochSeconds");
+    return switch (fields.take(inSeconds ? "epochSeconds" : "epochMillis")) {
+      case null -> null;
+      case Long count ->
+          (inSeconds ? Instant.ofEpochSecond(count) : Instant.ofEpochMilli(count)).atZone(zone);
+      default -> throw new DateTimeException("The time since the epoch must be an integer");
+    };
   }
 
   /** With {@code blank}, there is no date to start from, so no larger field may be missing. */

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
@@ -79,20 +80,36 @@ public final class InstantText {
     if (named != null && !type.hasDate) {
       throw new DateTimeException("A time without a date takes an offset, not a named time zone");
     }
+    LocalTime clock = fromText(() -> time(time));
     if (offset != null && named != null) {
-      return ZonedDateTime.ofStrict(day.atTime(time(time)), offset, named);
+      if (!named.getRules().isValidOffset(day.atTime(clock), offset)) {
+        throw new BadField(
+            GqlStatus.OUT_OF_RANGE,
+            "%s does not have the offset %s at that time".formatted(named, offset));
+      }
+      return ZonedDateTime.ofStrict(day.atTime(clock), offset, named);
     }
     return type.assemble(
-        day, time(time), offset != null ? offset : named != null ? named : ZoneOffset.UTC, now);
+        day, clock, offset != null ? offset : named != null ? named : ZoneOffset.UTC, now);
+  }
+
+  /** As in Neo4j, a text that names no such day, time or zone is a syntax error. */
+  private static <T> T fromText(Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (DateTimeException e) {
+      throw new BadField(ErrorCode.SYNTAX, GqlStatus.INVALID_DATA, String.valueOf(e.getMessage()));
+    }
   }
 
   /** A zone by its name or its offset. */
   static ZoneId zone(Object name) {
     if (!(name instanceof String text)) {
-      throw new DateTimeException("A time zone must be a string");
+      throw new BadField(
+          ErrorCode.TYPE, GqlStatus.TEMPORAL_FIELD_VALUE, "A time zone must be a string");
     }
     String id = text.replace(' ', '_');
-    return ZoneId.of(ZONE_IDS.getOrDefault(id, id));
+    return fromText(() -> ZoneId.of(ZONE_IDS.getOrDefault(id, id)));
   }
 
   private static LocalDate date(Matcher matcher, Instant now) {
@@ -102,7 +119,8 @@ public final class InstantText {
         fields.put(group.replace("short", ""), Long.valueOf(matcher.group(group)));
       }
     }
-    LocalDate date = (LocalDate) InstantBuilder.fromMap(InstantType.DATE, fields, now);
+    LocalDate date =
+        (LocalDate) fromText(() -> InstantBuilder.fromMap(InstantType.DATE, fields, now));
     // A map's 53rd week or 92nd day may run on into the next year or quarter. A text's may not.
     for (String name : List.of("week", "dayOfQuarter")) {
       Long given = fields.get(name);

@@ -59,7 +59,7 @@ public final class InvertedRows {
     private final IntArrayList numbers = new IntArrayList();
 
     public Builder(IndexType type, List<Integer> properties) {
-      postings = new Postings.Builder(type, properties);
+      postings = new Postings.Builder(type, properties, null);
     }
 
     /** As {@link Postings.Builder#add}. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The inverted index of a run of rows, which are numbered from 0. Immutable.
  *
  * <p>A row with a term that is too long to list, or with too many, has the empty term instead, and
- * is found by every search.
+ * is found by every search. So does one with a long text, if the builder cannot pause.
  *
  * <pre>
  * postings = rowCount fieldCount (present:byte dictionary?)*
@@ -26,6 +26,7 @@ public final class Postings {
   private static final int MAX_TERMS_PER_ROW = 1 << 16;
   private static final TermSet.Exact UNLISTED = new TermSet.Exact(new byte[0]);
   private static final int BYTES_PER_PAGE = 80;
+  private static final int MOST_CHARS_WITHOUT_PAUSE = 1 << 19;
 
   private final int rows;
   private final @Nullable TermDictionary[] fields;
@@ -128,12 +129,15 @@ public final class Postings {
   public static final class Builder {
     private final TermScheme scheme;
     private final List<Integer> properties;
+    private final @Nullable Runnable checkpoint;
     private final @Nullable DictionaryBuilder[] fields;
     private int rows;
     private int termsOfRow;
     private long terms;
 
-    public Builder(IndexType type, List<Integer> properties) {
+    /** Takes what pauses it within a long text, unless its caller cannot wait. */
+    public Builder(IndexType type, List<Integer> properties, @Nullable Runnable checkpoint) {
+      this.checkpoint = checkpoint;
       this.scheme = type.terms();
       this.properties = properties;
       fields = new DictionaryBuilder[properties.size()];
@@ -155,7 +159,7 @@ public final class Postings {
           DictionaryBuilder dictionary =
               Objects.requireNonNullElseGet(fields[field], DictionaryBuilder::new);
           fields[field] = dictionary;
-          scheme.forEachTerm(
+          forEachTerm(
               value,
               (term, length) -> {
                 terms++;
@@ -167,6 +171,20 @@ public final class Postings {
       }
       rows += covered ? 1 : 0;
       return covered;
+    }
+
+    private void forEachTerm(Object value, TermScheme.Sink sink) {
+      long chars = 0;
+      for (Object text : Words.textsOf(value)) {
+        chars += 1 + ((String) text).length();
+      }
+      if (chars <= MOST_CHARS_WITHOUT_PAUSE) {
+        scheme.forEachTerm(value, sink);
+      } else if (checkpoint != null) {
+        scheme.forEachTerm(value, checkpoint, sink);
+      } else {
+        sink.accept(new byte[0], 0);
+      }
     }
 
     /** How many terms it has been given, with repeats. */

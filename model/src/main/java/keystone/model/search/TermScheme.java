@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * so a value's terms are part of the stored format. Thread-safe.
  */
 public interface TermScheme {
+  int CHARS_PER_CHECKPOINT = 1024;
+
   /** Takes a term from the start of an array that is then reused. */
   interface Sink {
     void accept(byte[] term, int length);
@@ -18,6 +20,21 @@ public interface TermScheme {
 
   /** Gives the terms of a value that it covers, in any order, and some perhaps repeatedly. */
   void forEachTerm(Object value, Sink sink);
+
+  /**
+   * The same, with a checkpoint at which the caller may pause after about each so many characters.
+   */
+  default void forEachTerm(Object value, Runnable checkpoint, Sink sink) {
+    int[] terms = {0};
+    forEachTerm(
+        value,
+        (term, length) -> {
+          sink.accept(term, length);
+          if (++terms[0] % CHARS_PER_CHECKPOINT == 0) {
+            checkpoint.run();
+          }
+        });
+  }
 
   /** At least what any of some queries finds, each of which needs a term. */
   default TermQuery anyOf(List<TermQuery> queries) {

@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A FULLTEXT index's terms: the UTF-8 of what an analyzer makes of a string, or a list of them. */
 public final class Words implements TermScheme {
-  private final Analyzer analyzer;
+  private final String analyzerName;
+  private final Analyzer shared;
 
   public Words(String analyzer) {
-    this(Analyzers.named(analyzer));
-  }
-
-  public Words(Analyzer analyzer) {
-    this.analyzer = analyzer;
+    analyzerName = analyzer;
+    shared = Analyzers.named(analyzer);
   }
 
   /** A value's strings. A stored list has items of one type. */
@@ -36,6 +34,17 @@ public final class Words implements TermScheme {
 
   @Override
   public void forEachTerm(Object value, Sink sink) {
+    forEach(shared, value, sink);
+  }
+
+  @Override
+  public void forEachTerm(Object value, Runnable checkpoint, Sink sink) {
+    try (Analyzer paced = new PacedAnalyzer(analyzerName, checkpoint)) {
+      forEach(paced, value, sink);
+    }
+  }
+
+  public static void forEach(Analyzer analyzer, Object value, Sink sink) {
     for (Object text : textsOf(value)) {
       try (TokenStream tokens = analyzer.tokenStream("", (String) text)) {
         TermToBytesRefAttribute token = tokens.getAttribute(TermToBytesRefAttribute.class);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -314,6 +315,16 @@ public final class Entities {
   public void checkNotDeleted(@Nullable Object value) {
     if (value instanceof VertexId vertex && isDeleted(vertex)) {
       throw deleted("node");
+    }
+  }
+
+  /** Throws if this transaction, and no earlier batch, has deleted the end of a search. */
+  public void checkSearchable(@Nullable Object end) {
+    if (end instanceof VertexId vertex && isDeleted(vertex) && !goneVertices.contains(vertex)) {
+      throw new KeystoneException(
+          ErrorCode.ENTITY_NOT_FOUND,
+          GqlStatus.CONFLICTING_STATE,
+          "An end of the shortest path has been deleted in this transaction");
     }
   }
 

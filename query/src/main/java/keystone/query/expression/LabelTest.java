@@ -62,11 +62,26 @@ public record LabelTest(
 
   private boolean passes(VertexId vertex, Entities entities) {
     if (entities.isDeleted(vertex)) {
-      return test.matches(List.of());
+      return passesDeleted(test, vertex, entities);
     }
     return unsure.get(vertex.label())
         ? test.matches(entities.labels(vertex))
         : must.get(vertex.label());
+  }
+
+  /**
+   * As in Neo4j, it lacks each label that is named, but {@code %} reads them all, which may fail.
+   */
+  private static boolean passesDeleted(LabelExpression part, VertexId vertex, Entities entities) {
+    return switch (part) {
+      case LabelExpression.Wildcard() -> part.matches(entities.labels(vertex));
+      case LabelExpression.Not(var operand) -> !passesDeleted(operand, vertex, entities);
+      case LabelExpression.AllOf(var parts) ->
+          parts.stream().allMatch(each -> passesDeleted(each, vertex, entities));
+      case LabelExpression.AnyOf(var parts) ->
+          parts.stream().anyMatch(each -> passesDeleted(each, vertex, entities));
+      default -> false;
+    };
   }
 
   private List<VertexId> unsureAmong(Column subjects) {

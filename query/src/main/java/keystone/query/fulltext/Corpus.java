@@ -9,6 +9,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
@@ -35,6 +36,12 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
   record Document(Object element, List<@Nullable Object> values) {
     boolean has(int field) {
       return !Words.textsOf(values.get(field)).isEmpty();
+    }
+
+    /** Whether the index covers it. An empty list counts as one of strings. */
+    boolean isCovered() {
+      return IntStream.range(0, values.size())
+          .anyMatch(field -> has(field) || List.of().equals(values.get(field)));
     }
 
     /** How far through the stable order it is, from 0 to 1. */
@@ -67,7 +74,16 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
 
   /** Visits at least the documents that have some terms. */
   void forEachCandidate(TermQuery terms, Consumer<Document> visitor) {
-    scan(terms, Limit.NONE, visitor);
+    Search search = searchFor(terms);
+    scan(search.asFilter(), Limit.NONE, visitor);
+    if (terms.holds(_ -> false)) {
+      // Index files list only rows with a text.
+      for (int property : search.properties()) {
+        if (property != Filter.KEY) {
+          scan(new Filter(property, Comparison.EQUAL, List.of()), Limit.NONE, visitor);
+        }
+      }
+    }
   }
 
   Sample sample() {
@@ -76,7 +92,7 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
       List<Document> found = new ArrayList<>();
       long given =
           scan(
-              TermQuery.all(),
+              searchFor(TermQuery.all()).asFilter(),
               new Limit(asked, Limit.ANY_ORDER, false, true),
               document -> {
                 if (found.size() <= SAMPLE_SIZE
@@ -93,12 +109,17 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
     }
   }
 
+  private Search searchFor(TermQuery terms) {
+    return Search.of(index, labelOrType, execution.graph().draftCatalog(), terms);
+  }
+
   /** Returns how many rows it visited. */
-  private long scan(TermQuery terms, Limit limit, Consumer<Document> visitor) {
-    Search search = Search.of(index, labelOrType, execution.graph().draftCatalog(), terms);
+  private long scan(Filter filter, Limit limit, Consumer<Document> visitor) {
+    List<Integer> properties =
+        Search.storedProperties(index, labelOrType, execution.graph().draftCatalog());
     int[] tokens =
-        search.properties().stream().mapToInt(token -> Math.max(token, Catalog.UNKNOWN)).toArray();
-    List<Filter> all = Stream.concat(filters.stream(), Stream.of(search.asFilter())).toList();
+        properties.stream().mapToInt(token -> Math.max(token, Catalog.UNKNOWN)).toArray();
+    List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
     ReadSpec spec =
         index.onEdges()
             ? new ReadSpec.EdgeScan(labelOrType, true, all, limit, Projection.EVERYTHING)
@@ -108,7 +129,7 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
     try (Read read = execution.open(spec, ReadInput.NONE)) {
       for (Rows rows; count < limit.rows() && (rows = read.next()) != null; ) {
         for (int row = 0; row < rows.size() && count < limit.rows(); row++, count++) {
-          Document document = documentAt(rows, row, search.properties());
+          Document document = documentAt(rows, row, properties);
           execution.checkpointAt(row);
           document.values.forEach(execution::checkpointIfLarge);
           visitor.accept(document);

@@ -11,15 +11,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.cypher.function.Pace;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Index;
+import keystone.model.search.PacedAnalyzer;
 import keystone.model.search.TermQuery;
-import keystone.model.search.TermScheme;
 import keystone.model.search.TermSet;
 import keystone.model.search.Words;
 import keystone.model.value.Values;
@@ -42,7 +41,7 @@ public final class FullTextSearch {
   private final ParsedQuery query;
   private final List<TermQuery.Has> sought;
   private final Analyzer ofIndex;
-  private final TermScheme words;
+
   private final Pace pace;
   private final List<FieldWords> wordsByField;
   private final List<Corpus.Document> documents = new ArrayList<>();
@@ -67,7 +66,6 @@ public final class FullTextSearch {
     wordsByField = Stream.generate(() -> new FieldWords(pace)).limit(fields.size()).toList();
     memory = execution.reserve();
     ofIndex = new PacedAnalyzer(index.type().analyzer(), this::checkpoint);
-    words = new Words(ofIndex);
   }
 
   public static KeystoneException failure(String reason) {
@@ -129,7 +127,8 @@ public final class FullTextSearch {
     for (int at = 0; at < fields.size(); at++) {
       int field = at;
       if (document.has(field)) {
-        words.forEachTerm(
+        Words.forEach(
+            ofIndex,
             requireNonNull(document.values().get(field)),
             (term, length) -> {
               wordsByField.get(field).add(term, length);
@@ -143,9 +142,7 @@ public final class FullTextSearch {
       }
     }
     boolean kept =
-        needed.holds(found::contains)
-            && IntStream.range(0, fields.size()).anyMatch(document::has)
-            && elements.add(document.element());
+        needed.holds(found::contains) && document.isCovered() && elements.add(document.element());
     wordsByField.forEach(field -> field.endDocument(kept));
     chargeWords();
     if (kept) {

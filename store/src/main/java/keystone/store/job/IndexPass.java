@@ -15,6 +15,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.read.Filter;
 import keystone.model.search.Search;
+import keystone.model.search.TermScheme;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.index.EntryWriter;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class IndexPass implements SegmentWriter.Listener {
   /** A longer list of properties would take more room than the empty files that it may spare. */
   private static final int MAX_PROPERTIES_PER_INDEX = 64;
+
+  /** The work between two checkpoints within a long text. */
+  private static final int ROWS_PER_STRETCH_OF_TEXT = TermScheme.CHARS_PER_CHECKPOINT / 8;
 
   private final JobContext context;
   private final Catalog catalog;
@@ -234,7 +238,12 @@ final class IndexPass implements SegmentWriter.Listener {
                   sink,
                   small,
                   index.type().hasTerms()
-                      ? new TermFileWriter(index, catalog, small, context.limits)
+                      ? new TermFileWriter(
+                          index,
+                          catalog,
+                          small,
+                          context.limits,
+                          () -> context.worked(ROWS_PER_STRETCH_OF_TEXT, 0))
                       : new IndexWriter(index, small, context.limits));
           protectedBuild = mustAdvance && protectedBuild == null ? this : protectedBuild;
         }

@@ -31,6 +31,7 @@ public final class TermFileWriter implements EntryWriter {
   private final int mark;
   private final List<Integer> properties;
   private final SegmentLimits limits;
+  private final Runnable checkpoint;
   private final PageWriter pages;
   private final ByteWriter runs = new ByteWriter();
   private final ChunkEncoder encoder = new ChunkEncoder();
@@ -42,13 +43,16 @@ public final class TermFileWriter implements EntryWriter {
   private final RowBuffer entries = new RowBuffer();
   private Postings.Builder postings;
 
-  public TermFileWriter(Index index, Catalog catalog, PageSink sink, SegmentLimits limits) {
+  /** Takes what pauses it within a long text. */
+  public TermFileWriter(
+      Index index, Catalog catalog, PageSink sink, SegmentLimits limits, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
     this.index = index;
     this.limits = limits;
     mark =
         index.isOfCarrier(catalog.properties()) ? index.properties().getFirst() : Catalog.UNKNOWN;
     properties = Search.storedProperties(index, index.labelOrType(), catalog);
-    postings = new Postings.Builder(index.type(), properties);
+    postings = new Postings.Builder(index.type(), properties, checkpoint);
     pages = new PageWriter(sink, TermFile.MAGIC, TermFile.FORMAT_VERSION);
   }
 
@@ -137,6 +141,6 @@ public final class TermFileWriter implements EntryWriter {
     runCount++;
     termsOfEarlierRuns += postings.terms();
     entries.clear();
-    postings = new Postings.Builder(index.type(), properties);
+    postings = new Postings.Builder(index.type(), properties, checkpoint);
   }
 }

@@ -1,24 +1,22 @@
-package keystone.query.fulltext;
+package keystone.model.search;
 
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
-import keystone.model.search.Analyzers;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 
 /**
- * An analyzer with a checkpoint after each stretch of text. It belongs to one search, since a
+ * An analyzer with a checkpoint after each stretch of text. It belongs to one caller, since a
  * shared one has one stream for all the fibers of a thread.
  */
-final class PacedAnalyzer extends AnalyzerWrapper {
-  private static final int CHARS_PER_CHECKPOINT = 1024;
+public final class PacedAnalyzer extends AnalyzerWrapper {
 
   private final Analyzer base;
   private final Runnable checkpoint;
   private int chars;
 
-  PacedAnalyzer(String name, Runnable checkpoint) {
+  public PacedAnalyzer(String name, Runnable checkpoint) {
     super(GLOBAL_REUSE_STRATEGY);
     this.base = Analyzers.unshared(name);
     this.checkpoint = checkpoint;
@@ -42,7 +40,7 @@ final class PacedAnalyzer extends AnalyzerWrapper {
       public int read(char[] into, int from, int most) throws IOException {
         int count = super.read(into, from, most);
         chars += Math.max(1, count);
-        if (chars >= CHARS_PER_CHECKPOINT) {
+        if (chars >= TermScheme.CHARS_PER_CHECKPOINT) {
           chars = 0;
           checkpoint.run();
         }
