@@ -25,18 +25,31 @@ final class MigrationsApplyTest {
 
   @BeforeEach
   void declare() {
+    cluster.query("CREATE CONSTRAINT unwanted FOR (o:Other) REQUIRE o.id IS UNIQUE");
     cluster.query("CREATE CONSTRAINT account_id FOR (a:Account) REQUIRE a.id IS UNIQUE");
   }
 
   @Test
   void aCatalogIsAppliedWhileItsKeysHaveNoVertices() throws IOException {
-    cluster.query("CREATE CONSTRAINT unwanted FOR (o:Other) REQUIRE o.id IS UNIQUE");
     migrations().apply();
     assertThat(cluster.query("SHOW INDEXES YIELD name WHERE NOT name CONTAINS '__Neo4j'"))
         .extracting(row -> row.get("name").asString())
         .containsExactly("account_id");
     assertThatThrownBy(() -> cluster.query("DROP INDEX account_id"))
         .hasMessageContaining("Use DROP CONSTRAINT");
+  }
+
+  @Test
+  void aFailureAtAKeyWithVerticesHasDroppedNothing() throws IOException {
+    cluster.query("CREATE (:Account {id: 1})");
+
+    for (int run = 0; run < 2; run++) {
+      assertThatThrownBy(migrations()::apply).hasStackTraceContaining("still has vertices");
+
+      assertThat(cluster.query("SHOW CONSTRAINTS YIELD name WHERE NOT name CONTAINS '__Neo4j'"))
+          .extracting(row -> row.get("name").asString())
+          .containsExactly("unwanted", "account_id");
+    }
   }
 
   @Test

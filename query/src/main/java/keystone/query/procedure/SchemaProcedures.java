@@ -121,7 +121,7 @@ final class SchemaProcedures {
             entityTypeOf(each).contains(Objects.toString(call.argument(0), ""))
                 && each.type().toString().contains(Objects.toString(call.argument(1), ""));
     return Stream.<List<?>>concat(
-        catalog.keys().stream()
+        KeyOrder.of(catalog, call.execution())
             .map(SchemaProcedures::asConstraint)
             .filter(wanted)
             .map(key -> describe(key, true, catalog)),
