@@ -19,7 +19,7 @@ by the labels that the statement names. Every paged statement is compared with i
 
 **Tests.** `SchemaAndPagesTest`: 12 of its cases failed before the fix.
 
-**Still open.** A constraint on both ends can change which of two equally short paths `ANY SHORTEST` gives: it did in 28 of 1,500 random
+**Left open then, and [fixed since](030-w7-a-constraint-chose-another-path.md).** A constraint on both ends can change which of two equally short paths `ANY SHORTEST` gives: it did in 28 of 1,500 random
 statements. Keeping the direction that the search has without the constraint mended 2, and was undone, since two cases of `PathSearchesTest`
 then ran out of memory. In the others that were looked at, the constraint allows another algorithm. Using that one without a constraint would
 search every pair of ends, and doing without it lists all trails. So this stays a known issue. Each answer is a shortest path.

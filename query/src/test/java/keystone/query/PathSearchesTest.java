@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches end on a grid, whose paths are far too many to list. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -133,6 +134,9 @@ final class PathSearchesTest {
     assertThat(
             valueOf("UNWIND range(1, 100) AS i MATCH ANY SHORTEST " + links + " RETURN count(*)"))
         .isEqualTo("100");
+    assertThat(
+            valueOf("UNWIND range(1, 100) AS i MATCH ANY SHORTEST " + links + " RETURN i SKIP 99"))
+        .isEqualTo("100");
   }
 
   @Test
@@ -148,6 +152,41 @@ final class PathSearchesTest {
                 RETURN length(p)
                 """))
         .isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p = ANY SHORTEST (h)-[:D]->+(b)", "p = ANY SHORTEST (b:U)<-[:D]-+(h)"})
+  void aHubIsNotReadForEachOfItsNeighbours(String pattern) {
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run(
+        """
+        CREATE (h:U {id: 0}) WITH h UNWIND range(1, 1000) AS i CREATE (b:U {id: i})
+        WITH h, b UNWIND range(1, 4) AS n CREATE (h)-[:D {n: n}]->(b)
+        """);
+
+    MemoryDatabase.Outcome outcome =
+        database.run("MATCH (h:U {id: 0}) MATCH " + pattern + " RETURN relationships(p)");
+
+    assertThat(outcome.rows()).hasSize(1000);
+    assertThat(outcome.graph().rowsRead()).isLessThan(1000 * 4000 / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "p = SHORTEST 2 (a)-[:D]->+(z) RETURN [sum(i), count(DISTINCT p)]; [40200, 2]",
+        "p = shortestPath((a)-[:D*]->(z)) RETURN sum(i * size(nodes(p))); 60300",
+        "(a)-[:D*2..]->(z) RETURN sum(DISTINCT i); 20100"
+      })
+  void searchesThatDoNotFitTogetherTakeTurns(String search, String right) {
+    database.run(
+        "CREATE (a:From), (z:To) WITH a, z UNWIND range(1, 600) AS i CREATE (a)-[:D]->()-[:D]->(z)");
+    database.limitMemory(12 << 20);
+    database.limitCheckpoints(Long.MAX_VALUE);
+
+    assertThat(valueOf("UNWIND range(1, 200) AS i MATCH (a:From), (z:To) MATCH " + search))
+        .isEqualTo(right);
   }
 
   private String valueOf(String statement) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,14 @@ final class PrunedPathsTest {
           "<-[r:R*0..3]-",
           "-[r:R]-+",
           "-[r:R*2..3]-",
+          "-[r:R*2..]-",
+          "-[r:R*3..6]-",
+          "-[r:R*2..]->",
+          " (()-[r:R]-(y WHERE y.open)){2,} ",
+          " (()-[r:R]-()--())+ ",
+          " (()-[r:R]->()<--())* ",
+          " (()-[r:R]-()--()-->()){1,2} ",
+          " (()-[r:R]-(y WHERE y.open)--()){2,} ",
           " (()-[r:R]-(y WHERE y.open))+ ",
           " ((y)-[r:R]-(z) WHERE y.k <= z.k OR z.open){1,4} ",
           " ((y)-[r:R]-(z) WHERE y.k <> z.k - 1){1,3} ",
@@ -46,6 +55,12 @@ final class PrunedPathsTest {
           "all(n IN nodes(p)[1..length(p)] WHERE n.k > a.k)",
           "all(n IN nodes(p)[1..size(nodes(p)) - 1] WHERE n.open)",
           "all(n IN tail(tail(nodes(p))) WHERE n.open)",
+          "all(n IN nodes(p)[2..-2] WHERE n.open)",
+          "none(n IN nodes(p)[3..-1] WHERE n.open)",
+          "all(n IN nodes(p)[..size(nodes(p)) - 3] WHERE n.open)",
+          "all(e IN r[2..-2] WHERE e.ok)",
+          "all(e IN tail(r)[2..] WHERE e.ok)",
+          "all(e IN r[0..] WHERE e.ok)",
           "all(e IN r[1..] WHERE e.ok)",
           "all(e IN relationships(p)[1..-1] WHERE e.ok)",
           "none(e IN r[..-1] WHERE e.ok)");
@@ -133,6 +148,42 @@ final class PrunedPathsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void theShortestByAnOrderAreThoseOfListing(int seed) {
+    Random random = new Random(seed);
+    MemoryDatabase database = randomGraph(random);
+    for (String link : LINKS) {
+      for (String where : List.of("true", "b.open AND length(p) % 3 > 0", any(PARTS, random))) {
+        String match =
+            "MATCH %s WHERE %s "
+                .formatted(
+                    any(
+                            List.of(
+                                "p = (a {k: 1})#(b)",
+                                "(b) MATCH p = (a)#(b)",
+                                "p = (a {k: 2})#(b {k: 3})"),
+                            random)
+                        .replace("#", link),
+                    where);
+        agree(database, match + "RETURN length(p) AS n ORDER BY n SKIP 2 LIMIT 9");
+        agree(
+            database,
+            match
+                + "WITH p, a, r ORDER BY length(p), [e IN relationships(p) | id(e)], a.k LIMIT 3 RETURN p");
+        agree(database, match + "RETURN DISTINCT length(p) AS n ORDER BY n LIMIT 3");
+
+        String sorted = match + "RETURN p ORDER BY length(p) ";
+        assertThat(
+                Stream.of("LIMIT 0", "LIMIT 2", "SKIP 2 LIMIT 5", "SKIP 7")
+                    .flatMap(page -> database.run(sorted + page).rows().stream())
+                    .toList())
+            .as(sorted)
+            .isEqualTo(database.run(sorted + "SKIP 0").rows());
+      }
+    }
+  }
+
   /** Fourteen accounts that have all paid each other have millions of paths of seven payments. */
   @ParameterizedTest
   @ValueSource(
@@ -159,6 +210,15 @@ final class PrunedPathsTest {
       delimiter = ';',
       value = {
         "MATCH p = (:G {id: 0})-[:R]-+(:G {id: 143}) RETURN min(length(p)); [[22]]",
+        "MATCH (:G {id: 0})-[:R*2..]-(x) RETURN count(DISTINCT x); [[144]]",
+        "MATCH (:G {id: 0})-[:R*3..]->(x) RETURN count(DISTINCT x); [[138]]",
+        "MATCH p = (:G {id: 0})-[:R*4..]-(:G {id: 1}) RETURN min(length(p)); [[5]]",
+        "MATCH (:G {id: 0}) (()-[:R]-()-[:R]-())+ (x) RETURN count(DISTINCT x); [[72]]",
+        "MATCH (:G {id: 0}) (()--()--()--())+ (x) RETURN count(DISTINCT x); [[144]]",
+        "MATCH p = (:G {id: 0})-[:R*]-(:G {id: 143}) RETURN size(nodes(p)) ORDER BY length(p) LIMIT 1; [[23]]",
+        "MATCH p = (:G {id: 0})-[:R]-+(x) WHERE x.id > 141 RETURN length(p) AS n ORDER BY n LIMIT 2; [[21], [21]]",
+        "MATCH p = shortestPath((:G {id: 0})-[:R*]-(:G {id: 143})) WHERE none(n IN nodes(p)[2..-2] WHERE n.id / 12 = 6) RETURN length(p); []",
+        "MATCH p = shortestPath((:G {id: 0})-[r:R*]-(:G {id: 143})) WHERE none(e IN r[3..-3] WHERE endNode(e).id / 12 = 6) RETURN length(p); []",
         "MATCH p = (a:G {id: 0})-[:R]-+(a) RETURN min(length(p)); [[4]]",
         "MATCH (:G {id: 0})-[r:R*]-(x) WITH x, min(size(r)) AS n RETURN max(n), count(*); [[22, 144]]",
         "MATCH p = (:G {id: 0})-[:R*]-(x) WITH x, length(p) AS n RETURN min(n); [[1]]",

@@ -1,17 +1,18 @@
 package keystone.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.query.testing.MemoryDatabase;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No schema command changes a page, not even by the names or keys that it brings. */
@@ -73,28 +74,48 @@ final class SchemaAndPagesTest {
             "CREATE CONSTRAINT FOR ()-[s:S]-() REQUIRE s.i IS UNIQUE",
             "UNWIND range(1, 20) AS i CREATE (:A {id: i})-[:S {i: i}]->(:B {g: 0, h: 0})",
             "MATCH (b:B {g: 0, h: 0})<-[s:S]-() WHERE s.i IN range(1, 20) RETURN s.i LIMIT 9");
-    assertThat(pages).hasSize(1);
+    assertThat(pages).singleElement().isNotEqualTo(List.of());
   }
 
-  @Test
-  @Tag("known-issue")
-  void aConstraintOnBothEndsChoosesNoOtherShortestPath() {
-    Set<?> pages =
-        pagesOfPath("[[2, 0], [0, 3], [3, 0], [3, 3], [1, 4], [0, 1], [0, 0]]", "-[:R]->+");
-    assertThat(pages)
-        .allMatch(page -> Set.of("[[3], [3]]", "[[0], [3]]").contains(page.toString()));
-    assumeTrue(pages.size() == 1, "Known issue: the constraint chooses another shortest path");
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("selectors.seeds", 4));
   }
 
-  private static Set<?> pagesOfPath(String edges, String firstLink) {
-    return pagesWithAndWithout(
-        "CREATE CONSTRAINT FOR (a:A) REQUIRE a.u IS UNIQUE",
-        "UNWIND "
-            + edges
-            + " AS e MERGE (a:A {id: e[0], u: e[0]}) MERGE (b:A {id: e[1], u: e[1]}) CREATE (a)-[:R]->(b)",
-        "MATCH p = ANY SHORTEST (:A {u: 0})"
-            + firstLink
-            + "()<-[:R]-+(:A {u: 3}) UNWIND nodes(p) AS n RETURN n.id SKIP 1");
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aConstraintOnTheEndsChoosesNoOtherShortestPath(int seed) {
+    Random random = new Random(seed);
+    for (int i = 0; i < 60; i++) {
+      Supplier<String> link =
+          () -> any(random, "-[:R]->+", "<-[:R]-+", "-[:R]-+", "-[:R]-{1,9}", "<-[:R]-*", "--");
+      String query =
+          "MATCH p = %s (:A {%s: 0})%s()%s(:A {%s: 3}) UNWIND relationships(p) AS r RETURN r.n %s SKIP 0"
+              .formatted(
+                  any(random, "ANY SHORTEST", "ANY SHORTEST", "SHORTEST 2"),
+                  any(random, "u", "u", "id", "g"),
+                  link.get(),
+                  link.get(),
+                  any(random, "u", "u", "id", "g"),
+                  any(random, "", "AS n, count(*) ORDER BY n"));
+      String data =
+          """
+          UNWIND %s AS e MERGE (a:A {id: e[0], u: e[0], g: e[0] / 3 * 3}) MERGE (b:A {id: e[1], u: e[1], g: e[1] / 3 * 3})
+          CREATE (a)-[:R {n: e[2]}]->(b)
+          """
+              .formatted(
+                  IntStream.range(0, 9)
+                      .mapToObj(n -> List.of(random.nextInt(5), random.nextInt(5), n))
+                      .toList());
+
+      assertThat(
+              pagesWithAndWithout("CREATE CONSTRAINT FOR (a:A) REQUIRE a.u IS UNIQUE", data, query))
+          .as(data + query)
+          .hasSize(1);
+    }
+  }
+
+  private static String any(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
   }
 
   /** Nothing builds a constraint in memory, so it comes before the data. */
@@ -106,7 +127,6 @@ final class SchemaAndPagesTest {
               .forEach(each::run);
           return each.run(query).rows();
         })
-        .filter(page -> !page.isEmpty())
         .collect(Collectors.toSet());
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A search from both ends finds the paths that a plain recursion over a list of edges does. */
 final class TwoEndedSelectorsTest {
   private static final int VERTICES = 6;
-  private static final int EDGES = 7;
+  private static final int EDGES = Integer.getInteger("selectors.edges", 7);
   private static final int ANY = PathPattern.Repeat.UNBOUNDED;
   private static final List<List<Integer>> REPEATS =
       List.of(
@@ -25,6 +25,7 @@ final class TwoEndedSelectorsTest {
           List.of(2, ANY),
           List.of(1, 8),
           List.of(0, 7),
+          List.of(7, ANY),
           List.of(2, 3),
           List.of(1, 1));
 

@@ -48,21 +48,16 @@ final class UnboundedSelectorTest {
   }
 
   @ParameterizedTest
-  @Tag("known-issue")
   @ValueSource(
       strings = {
         "MATCH ANY SHORTEST (:U {name: i})<-[:HAS]-+()<-[:HAS]-+(:Root {name: 0})",
         "MATCH ANY SHORTEST (:U {id: i})<-[:HAS]-{1,500}()<-[:HAS]-{1,500}(:Root {id: 0})"
       })
   void soItIsIfItsEndsAreNotUniqueOrItsBoundsAreLarge(String match) {
-    String outcome = onATree(match);
-
-    assertThat(outcome).isIn("[[100]]", "LIMIT_EXCEEDED");
-    assumeTrue(outcome.equals("[[100]]"), "Known issue: it reads the whole tree for each row");
+    assertThat(onATree(match)).isEqualTo("[[100]]");
   }
 
   @Test
-  @Tag("known-issue")
   void linksOfTwoTypesAreNotSearchedForEachVertexBetweenThem() {
     database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
     database.run(
@@ -76,24 +71,21 @@ final class UnboundedSelectorTest {
         outcomeOf(
             "MATCH p = ANY SHORTEST (:U {id: 0})-[:D]->+()-[:E]->+(:U {id: -1}) RETURN length(p)");
 
-    assertThat(outcome).isIn("[[2]]", "LIMIT_EXCEEDED");
-    assumeTrue(outcome.equals("[[2]]"), "Known issue: each search reads all the middles again");
+    assertThat(outcome).isEqualTo("[[2]]");
   }
 
-  @Test
-  @Tag("known-issue")
-  void largeBoundsEndOnASmallCycle() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"+; [[2], [3]]", "{1,1000}; [[2], [3]]", "{1000,}; []"})
+  void largeBoundsEndOnASmallCycle(String bounds, String right) {
     database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
     database.run("CREATE (a:U {id: 1})-[:D]->(:U {id: 2})-[:D]->(:U {id: 3})-[:D]->(a)");
     database.limitCheckpoints(300);
     String statement =
         "MATCH p = ANY SHORTEST (:U {id: 1})-[:D]->#()-[:D]->#(:U) RETURN length(p) AS n ORDER BY n";
-    assertThat(outcomeOf(statement.replace("#", "+"))).isEqualTo("[[2], [3]]");
 
-    String outcome = outcomeOf(statement.replace("#", "{1,1000}"));
-
-    assertThat(outcome).isIn("[[2], [3]]", "TIMED_OUT");
-    assumeTrue(outcome.equals("[[2], [3]]"), "Known issue: it walks round the cycle to its bounds");
+    assertThat(outcomeOf(statement.replace("#", bounds))).isEqualTo(right);
   }
 
   private String onAGrid(String pattern) {

@@ -124,6 +124,11 @@ final class ReplayedGraph implements Graph {
   public void charge(long bytes) {}
 
   @Override
+  public long memoryLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public Instant transactionTime() {
     return Instant.EPOCH;
   }

@@ -104,9 +104,8 @@ public final class MemoryBudget {
 
     private void take(long wantedBytes) {
       Team settings = team == null ? Team.NOBODY : team.team();
-      long quotaBytes =
-          settings.memoryBytes() == Team.NO_QUOTA ? totalBytes : settings.memoryBytes();
-      if (wantedBytes > Math.min(limitBytes(), quotaBytes)) {
+      long quotaBytes = quotaBytes();
+      if (wantedBytes > mostBytes()) {
         throw tooLarge(quotaBytes);
       }
       long beforeBytes = heldBytes;
@@ -125,6 +124,16 @@ public final class MemoryBudget {
             (freeBytes < 0 ? "The proxy's" : "The team's")
                 + " memory is taken by other transactions; retry");
       }
+    }
+
+    /** The most that it may hold, by the budget and by its team's quota. */
+    public long mostBytes() {
+      return Math.min(limitBytes(), quotaBytes());
+    }
+
+    private long quotaBytes() {
+      long quota = (team == null ? Team.NOBODY : team.team()).memoryBytes();
+      return quota == Team.NO_QUOTA ? totalBytes : quota;
     }
 
     private KeystoneException tooLarge(long quotaBytes) {

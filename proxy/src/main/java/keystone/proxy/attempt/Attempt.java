@@ -484,6 +484,11 @@ public final class Attempt implements Graph {
   }
 
   @Override
+  public long memoryLimitBytes() {
+    return memory.mostBytes();
+  }
+
+  @Override
   public Instant transactionTime() {
     return Instant.ofEpochMilli(inputs.startMillis());
   }

@@ -29,6 +29,7 @@ public final class Pipeline {
   private final IdentityHashMap<Step, Integer> rankSlots = new IdentityHashMap<>();
   // The steps that have something to do, from the last to the first.
   private Prepared @Nullable [] prepared;
+  private final BitSet pagedAfter = new BitSet();
   private final BitSet stableAfter = new BitSet();
   private final BitSet stopsEarlyAfter = new BitSet();
   private int slotCount;
@@ -109,6 +110,11 @@ public final class Pipeline {
     return used;
   }
 
+  /** Whether some step after so many takes a page. */
+  public boolean isPagedAfter(int stepCount) {
+    return pagedAfter.get(stepCount);
+  }
+
   /** Whether the rows of so many first steps have been required to come in a stable order. */
   public boolean isStableAfter(int stepCount) {
     return stableAfter.get(stepCount);
@@ -125,6 +131,7 @@ public final class Pipeline {
     List<Prepared> working = new ArrayList<>();
     for (int count = steps.size(); count > 0; count--) {
       Step step = steps.get(count - 1);
+      pagedAfter.set(count, demand.isPaged());
       stableAfter.set(count, demand.isStable());
       stopsEarlyAfter.set(count, demand.stopsEarly());
       if (!allowed.test(Optimisation.MERGED_ROWS)) {

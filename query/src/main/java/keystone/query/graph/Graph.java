@@ -120,6 +120,9 @@ public interface Graph {
    */
   void charge(long bytes);
 
+  /** The most that the transaction may hold. */
+  long memoryLimitBytes();
+
   /** When the transaction began. A replay gives the same answer. */
   Instant transactionTime();
 

@@ -3,6 +3,7 @@ package keystone.query.path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -15,28 +16,26 @@ import org.jspecify.annotations.Nullable;
 
 /** States of several neighbourhoods, from which one stride is read in shared rounds. */
 final class Frontier {
-  /** Adds a stride that was read to its neighbourhood. */
-  @FunctionalInterface
-  interface Recorder {
-    void add(
-        Neighbourhood graph,
-        Neighbourhood.State from,
-        VertexId reached,
-        long[] edgeIds,
-        List<@Nullable Object> items);
-  }
+  /** A stride that was read from a state. */
+  record Found(
+      Neighbourhood graph,
+      Neighbourhood.State from,
+      VertexId reached,
+      long[] edgeIds,
+      List<@Nullable Object> items) {}
+
+  final List<Found> found = new ArrayList<>();
 
   private final Stride stride;
   private final int[] liveItems;
-  private final Recorder recorder;
+
   private final List<Neighbourhood> owners = new ArrayList<>();
   private final List<Neighbourhood.State> states = new ArrayList<>();
 
   /** Takes the positions of the stride's items that are evaluated. */
-  Frontier(Stride stride, int[] liveItems, Recorder recorder) {
+  Frontier(Stride stride, int[] liveItems) {
     this.stride = stride;
     this.liveItems = liveItems;
-    this.recorder = recorder;
   }
 
   void add(Neighbourhood graph, Neighbourhood.State state) {
@@ -49,12 +48,12 @@ final class Frontier {
   }
 
   /**
-   * Takes the batch whose rows the neighbourhoods are for, and charges what they gain. Stops, and
-   * returns false, once it has read more strides than the most.
+   * Takes the batch whose rows the neighbourhoods are for, and charges what it finds. Stops, and
+   * returns false, once that is too much.
    */
-  boolean read(Execution execution, Batch batch, Memory.Reservation memory, long most) {
-    long[] left = {most};
-    for (int from = 0; from < states.size() && left[0] >= 0; from += Batch.ROWS) {
+  boolean read(
+      Execution execution, Batch batch, Memory.Reservation memory, BooleanSupplier tooMuch) {
+    for (int from = 0; from < states.size(); from += Batch.ROWS) {
       int first = from;
       int to = Math.min(states.size(), from + Batch.ROWS);
       List<Neighbourhood.State> some = states.subList(from, to);
@@ -70,29 +69,30 @@ final class Frontier {
         }
         argument.set(stride.recalledSlots()[i], recalled);
       }
-      stride
+      if (!stride
           .pipeline()
-          .run(
+          .feed(
               execution,
               argument,
-              found -> {
-                memory.grow(record(execution, found, first));
-                left[0] -= found.size();
-                return left[0] >= 0;
-              });
+              rows -> {
+                memory.grow(record(execution, rows, first));
+                return !tooMuch.getAsBoolean();
+              })) {
+        return false;
+      }
     }
-    return left[0] >= 0;
+    return true;
   }
 
   /** Takes the position of the state that is their first origin, and returns their memory. */
-  private long record(Execution execution, Batch found, int first) {
+  private long record(Execution execution, Batch rows, int first) {
     Column[] items = new Column[liveItems.length];
-    Arrays.setAll(items, i -> stride.items().get(liveItems[i]).evaluate(found, execution));
+    Arrays.setAll(items, i -> stride.items().get(liveItems[i]).evaluate(rows, execution));
     List<ValueColumn> ids =
-        stride.edges().stream().map(edge -> Columns.asValues(found.column(edge.id()))).toList();
-    VertexColumn ends = found.vertices(stride.endSlot());
+        stride.edges().stream().map(edge -> Columns.asValues(rows.column(edge.id()))).toList();
+    VertexColumn ends = rows.vertices(stride.endSlot());
     long bytes = 0;
-    for (int row = 0; row < found.size(); row++) {
+    for (int row = 0; row < rows.size(); row++) {
       long[] edgeIds = new long[ids.size()];
       for (int i = 0; i < edgeIds.length; i++) {
         edgeIds[i] = ids.get(i).getLong(row);
@@ -101,10 +101,9 @@ final class Frontier {
       for (Column item : items) {
         values.add(item.value(row));
       }
-      Neighbourhood graph = owners.get(first + found.origin(row));
-      bytes -= graph.sizeBytes();
-      recorder.add(graph, states.get(first + found.origin(row)), ends.get(row), edgeIds, values);
-      bytes += graph.sizeBytes();
+      int origin = first + rows.origin(row);
+      found.add(new Found(owners.get(origin), states.get(origin), ends.get(row), edgeIds, values));
+      bytes += Neighbourhood.sizeBytes(values);
     }
     return bytes;
   }

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import keystone.model.VertexId;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Neighbourhood {
   private static final int ARC_BYTES = 160;
-  static final long[] NO_EDGES = {};
+  private static final long[] NO_EDGES = {};
 
   /** A vertex in a part of the pattern, with what the next repetition recalls of those before. */
   record Key(VertexId vertex, int part, List<@Nullable Object> recalled) {}
@@ -68,12 +70,10 @@ final class Neighbourhood {
   final int row;
 
   final State start;
-  final Fringe forward;
+  private final Fringe forward;
 
-  /** Null if it is searched only from the start. */
-  final @Nullable Fringe backward;
-
-  private final @Nullable Key target;
+  private @Nullable Fringe backward;
+  private Set<VertexId> targets = Set.of();
   private final Map<Key, State> byKey = new HashMap<>();
   private final List<State> states = new ArrayList<>();
   private long arcCount;
@@ -82,9 +82,12 @@ final class Neighbourhood {
   // Counted once it is complete.
   private int edgeCount = -1;
 
-  /** For a whole pattern. With no target, the search tells by itself where its paths end. */
-  Neighbourhood(int row, int partCount, Key from, @Nullable Key target) {
-    this(row, partCount, from, target, target == null);
+  /** For a whole pattern. With no targets, the search tells by itself where its paths end. */
+  Neighbourhood(int row, int partCount, Key from) {
+    this.row = row;
+    this.forward = new Fringe(partCount);
+    start = state(from);
+    forward.reach(start, 0);
   }
 
   /**
@@ -92,20 +95,35 @@ final class Neighbourhood {
    * searched from. The first then recalls nothing, so a later visit to the start is another state.
    */
   Neighbourhood(int row, VertexId from, VertexId target, boolean forwardOnly) {
-    this(row, 1, new Key(from, 0, List.of()), new Key(target, 0, List.of()), forwardOnly);
+    this(row, 1, new Key(from, 0, List.of()));
+    if (forwardOnly) {
+      byKey.clear();
+      targets = Set.of(target);
+      met = from.equals(target);
+    } else {
+      aimAt(List.of(new Key(target, 0, List.of())));
+    }
   }
 
-  private Neighbourhood(
-      int row, int partCount, Key from, @Nullable Key target, boolean forwardOnly) {
-    this.row = row;
-    this.target = target;
-    this.forward = new Fringe(partCount);
-    this.backward = forwardOnly ? null : new Fringe(partCount);
-    start = forwardOnly ? newState(from) : state(from);
-    reachForward(start, 0);
-    if (backward != null && target != null) {
-      backward.reach(state(target), 0);
+  /** Starts the search from the targets, however far the other has come. Returns their states. */
+  List<State> aimAt(List<Key> keys) {
+    List<State> ends = keys.stream().map(this::state).toList();
+    targets = keys.stream().map(Key::vertex).collect(Collectors.toSet());
+    backward = new Fringe(forward.partCount());
+    for (State end : ends) {
+      backward.reach(end, 0);
+      met |= forward.distanceOf(end) < Fringe.FAR;
     }
+    return ends;
+  }
+
+  /** Whether it is searched from its targets too. */
+  boolean isAimed() {
+    return backward != null;
+  }
+
+  Fringe fringe(boolean ofStart) {
+    return ofStart ? forward : Objects.requireNonNull(backward);
   }
 
   Gap gap() {
@@ -163,9 +181,9 @@ final class Neighbourhood {
   }
 
   /** Takes a fringe's nearest states in a part. The caller adds all their repetitions. */
-  List<State> take(Fringe fringe, int part) {
-    List<State> taken = fringe.takeNearest(part);
-    if (fringe.equals(forward)) {
+  List<State> take(boolean ofStart, int part) {
+    List<State> taken = fringe(ofStart).takeNearest(part);
+    if (ofStart) {
       for (State state : taken) {
         state.expanded = true;
         state.arcs = new ArrayList<>(2);
@@ -175,19 +193,20 @@ final class Neighbourhood {
   }
 
   /** Notes a repetition, as so many arcs, from a state that was taken. Returns where it leads. */
-  State addFrom(State from, Key to, int arcs, long[] edgeIds, List<@Nullable Object> items) {
+  State addFrom(Frontier.Found stride, Key to, int arcs) {
     State reached = state(to);
-    add(from, reached, arcs, edgeIds, items);
-    reachForward(reached, forward.distanceOf(from) + arcs);
+    add(stride.from(), reached, arcs, stride.edgeIds(), stride.items());
+    reachForward(reached, forward.distanceOf(stride.from()) + arcs);
     return reached;
   }
 
   /** Notes a repetition into a state that was taken from the target's fringe. */
-  void addInto(State to, Key from, int arcs, long[] edgeIds, List<@Nullable Object> items) {
-    Fringe fringe = Objects.requireNonNull(backward);
+  void addInto(Frontier.Found stride, Key from, int arcs) {
+    State to = stride.from();
+    Fringe fringe = fringe(false);
     State reached = state(from);
     if (!reached.expanded) {
-      add(reached, to, arcs, edgeIds, items);
+      add(reached, to, arcs, stride.edgeIds(), stride.items());
     }
     fringe.reach(reached, fringe.distanceOf(to) + arcs);
     met |= forward.distanceOf(reached) < Fringe.FAR;
@@ -234,7 +253,7 @@ final class Neighbourhood {
   }
 
   private boolean isAtTarget(State state) {
-    return target != null && state.part == target.part && state.vertex.equals(target.vertex);
+    return state.part == forward.partCount() - 1 && targets.contains(state.vertex);
   }
 
   private State state(Key key) {

@@ -1,15 +1,16 @@
 package keystone.query.path;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import keystone.model.VertexId;
 import keystone.model.column.ValueColumn;
-import keystone.model.column.VertexColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
@@ -48,9 +49,9 @@ public final class OrderedPathsStep extends StreamingStep {
 
   /** One row's search, and the length that it tries next. */
   private static final class Pair {
-    final Neighbourhood graph;
     final Selection.Tally tally;
     final Lengths lengths;
+    Neighbourhood graph;
     int length;
     boolean finished;
 
@@ -97,19 +98,19 @@ public final class OrderedPathsStep extends StreamingStep {
   }
 
   private boolean search(Execution execution, Batch batch, IntList rows, Sink next) {
-    VertexColumn starts = batch.vertices(link.fromSlot());
-    VertexColumn targets = batch.vertices(link.toSlot());
     List<Pair> open = new ArrayList<>();
     for (int row : rows.toIntArray()) {
-      Neighbourhood graph =
-          new Neighbourhood(row, starts.get(row), targets.get(row), strides.backward == null);
       Lengths lengths =
           new Lengths(conditions.onLength(), link.lengthSlot(), strides.forward.edges().size());
-      open.add(new Pair(graph, selection.newTally(execution), lengths, link.min()));
+      open.add(new Pair(newGraph(batch, row), selection.newTally(execution), lengths, link.min()));
     }
     Memory.Reservation memory = execution.reserve();
+    LinkReader reader =
+        new LinkReader(execution, batch, strides, liveItems, liveLists.length, memory);
+    Deque<Pair> waiting = new ArrayDeque<>();
+    BooleanSupplier isCramped = () -> open.size() > 1 && Search.isCramped(execution, memory);
     boolean more = true;
-    for (int level = 0; more && !open.isEmpty(); level++) {
+    for (int width = open.size(); more && !open.isEmpty(); ) {
       for (Pair pair : open) {
         more = more && tryKnownLengths(execution, batch, pair, next);
       }
@@ -117,11 +118,31 @@ public final class OrderedPathsStep extends StreamingStep {
       List<Neighbourhood> graphs = open.stream().map(pair -> pair.graph).toList();
       memory.resize(graphs.stream().mapToLong(Neighbourhood::sizeBytes).sum());
       if (more) {
-        grow(execution, batch, graphs, level == 0 ? strides.first : strides.forward, memory);
+        reader.grow(graphs, isCramped);
+      }
+      if (isCramped.getAsBoolean()) {
+        width = Search.narrowed(open.size());
+      }
+      // Those that must wait forget what they have read, and go on at the length that they came to.
+      while (open.size() > width) {
+        Pair pair = open.removeLast();
+        pair.graph = newGraph(batch, pair.graph.row);
+        waiting.push(pair);
+      }
+      while (graphs.isEmpty() && open.size() < width && !waiting.isEmpty()) {
+        open.add(waiting.pop());
       }
     }
     memory.release();
     return more;
+  }
+
+  private Neighbourhood newGraph(Batch batch, int row) {
+    return new Neighbourhood(
+        row,
+        batch.vertices(link.fromSlot()).get(row),
+        batch.vertices(link.toSlot()).get(row),
+        strides.backward == null);
   }
 
   /** Tries each length whose paths have all been read. Returns false if no more rows are wanted. */
@@ -149,50 +170,6 @@ public final class OrderedPathsStep extends StreamingStep {
       pair.finished |= pair.length++ == link.max();
     }
     return true;
-  }
-
-  /** Adds a level to each, on the side that has fewer states. */
-  private void grow(
-      Execution execution,
-      Batch batch,
-      List<Neighbourhood> graphs,
-      Stride stride,
-      Memory.Reservation memory) {
-    Frontier forward = new Frontier(stride, liveItems, this::addForward);
-    Frontier backward =
-        new Frontier(
-            Objects.requireNonNullElse(strides.backward, stride),
-            liveItems,
-            OrderedPathsStep::addBackward);
-    for (Neighbourhood graph : graphs) {
-      Fringe far = graph.backward;
-      if (far == null || graph.forward.nearestCount(0) <= far.nearestCount(0)) {
-        graph.take(graph.forward, 0).forEach(state -> forward.add(graph, state));
-      } else {
-        graph.take(far, 0).forEach(state -> backward.add(graph, state));
-      }
-    }
-    forward.read(execution, batch, memory, Long.MAX_VALUE);
-    backward.read(execution, batch, memory, Long.MAX_VALUE);
-  }
-
-  private void addForward(
-      Neighbourhood graph,
-      Neighbourhood.State from,
-      VertexId reached,
-      long[] edgeIds,
-      List<@Nullable Object> items) {
-    List<@Nullable Object> recalled = items.subList(liveLists.length, items.size());
-    graph.addFrom(from, new Neighbourhood.Key(reached, 0, recalled), 1, edgeIds, items);
-  }
-
-  private static void addBackward(
-      Neighbourhood graph,
-      Neighbourhood.State to,
-      VertexId reached,
-      long[] edgeIds,
-      List<@Nullable Object> items) {
-    graph.addInto(to, new Neighbourhood.Key(reached, 0, List.of()), 1, edgeIds, items);
   }
 
   private Batch rowsOf(Batch batch, Pair pair, List<List<Neighbourhood.Arc>> paths) {

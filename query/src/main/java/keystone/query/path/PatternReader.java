@@ -1,13 +1,12 @@
 package keystone.query.path;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import keystone.model.VertexId;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
@@ -31,38 +30,28 @@ final class PatternReader {
   private final List<Leg> legs;
   private final int[][] liveLists;
   private final Memory.Reservation memory;
-  private final BiConsumer<Neighbourhood, Neighbourhood.State> onEnd;
+  private final Map<Integer, PatternWalk> walks;
+
   // The repetitions that a state had on average in the latest read.
   private final Map<Side, Double> fanOuts = new HashMap<>();
 
   /** A part of the pattern, and the end from which it is read. */
-  private record Side(boolean forward, int part) {
-    Fringe of(Neighbourhood graph) {
-      return forward ? graph.forward : Objects.requireNonNull(graph.backward);
-    }
-  }
+  private record Side(boolean forward, int part) {}
 
-  private record Found(
-      Neighbourhood graph,
-      Neighbourhood.State from,
-      VertexId reached,
-      long[] edgeIds,
-      List<@Nullable Object> items) {}
-
-  /** Takes what hears of each state past the last node that is reached from the start. */
+  /** Takes the walks by their rows. The caller removes those that are over. */
   PatternReader(
       Execution execution,
       Batch batch,
       List<Leg> legs,
       int[][] liveLists,
       Memory.Reservation memory,
-      BiConsumer<Neighbourhood, Neighbourhood.State> onEnd) {
+      Map<Integer, PatternWalk> walks) {
     this.execution = execution;
     this.batch = batch;
     this.legs = legs;
     this.liveLists = liveLists;
     this.memory = memory;
-    this.onEnd = onEnd;
+    this.walks = walks;
   }
 
   static Neighbourhood.Key key(VertexId vertex, int leg, int count) {
@@ -73,40 +62,45 @@ final class PatternReader {
     return (Integer) Objects.requireNonNull(state.recalled.getFirst());
   }
 
-  /** Tries to widen the gap of each, none of which is complete. */
-  void grow(Collection<Neighbourhood> graphs) {
-    execution.checkpoint();
-    Map<Side, List<Neighbourhood>> bySide = new LinkedHashMap<>();
-    graphs.forEach(
-        graph -> bySide.computeIfAbsent(cheaperSide(graph), _ -> new ArrayList<>()).add(graph));
-    bySide.forEach(this::grow);
+  private PatternWalk walkOf(Neighbourhood graph) {
+    return Objects.requireNonNull(walks.get(graph.row));
   }
 
-  private Side cheaperSide(Neighbourhood graph) {
-    Neighbourhood.Gap gap = graph.gap();
+  /** Tries to widen the gap of each walk. A read is given up if the memory comes to be too much. */
+  void grow(BooleanSupplier tooMuch) {
+    execution.checkpoint();
+    Map<Side, List<Neighbourhood>> bySide = new LinkedHashMap<>();
+    for (PatternWalk walk : walks.values()) {
+      bySide.computeIfAbsent(cheaperSide(walk), _ -> new ArrayList<>()).add(walk.graph());
+    }
+    bySide.forEach((side, graphs) -> grow(side, graphs, tooMuch));
+  }
+
+  private Side cheaperSide(PatternWalk walk) {
+    Neighbourhood.Gap gap = walk.graph().gap();
     Side forward = new Side(true, gap.forwardPart());
     Side backward = new Side(false, gap.backwardPart());
-    return legs.getFirst().back() == null || cost(graph, forward) <= cost(graph, backward)
+    return !walk.graph().isAimed() || cost(walk, forward) <= cost(walk, backward)
         ? forward
         : backward;
   }
 
   /** Going back into a leg makes a state for each count at which that leg may end. */
-  private double cost(Neighbourhood graph, Side side) {
-    Leg before = side.forward || side.part == 0 ? null : legs.get(side.part - 1);
-    return side.of(graph).nearestCount(side.part)
-        * (fanOuts.getOrDefault(side, 1.0)
-            + (before == null ? 0 : before.topCount() - before.min()));
+  private double cost(PatternWalk walk, Side side) {
+    Counts before = side.forward || side.part == 0 ? null : walk.countsOf(side.part - 1);
+    return walk.graph().fringe(side.forward).nearestCount(side.part)
+        * (fanOuts.getOrDefault(side, 1.0) + (before == null ? 0 : before.top() - before.min()));
   }
 
-  private void grow(Side side, List<Neighbourhood> graphs) {
-    List<Found> repetitions = side.part < legs.size() ? readRepetitions(side, graphs) : List.of();
+  private void grow(Side side, List<Neighbourhood> graphs, BooleanSupplier tooMuch) {
+    List<Frontier.Found> repetitions =
+        side.part < legs.size() ? readRepetitions(side, graphs, tooMuch) : List.of();
     if (repetitions == null) {
       return;
     }
     int passed = side.forward ? side.part : side.part - 1;
     if (passed < 0 || passed == legs.size()) {
-      graphs.forEach(graph -> graph.take(side.of(graph), side.part));
+      graphs.forEach(graph -> graph.take(side.forward, side.part));
     } else {
       passNodes(side, graphs, passed);
     }
@@ -114,86 +108,83 @@ final class PatternReader {
   }
 
   /** Null if there were too many. */
-  private @Nullable List<Found> readRepetitions(Side side, List<Neighbourhood> graphs) {
+  private @Nullable List<Frontier.Found> readRepetitions(
+      Side side, List<Neighbourhood> graphs, BooleanSupplier tooMuch) {
     Leg leg = legs.get(side.part);
-    List<Found> found = new ArrayList<>();
     Frontier frontier =
         new Frontier(
-            side.forward ? leg.stride() : Objects.requireNonNull(leg.back()),
-            liveLists[side.part],
-            (graph, from, reached, edgeIds, items) -> {
-              memory.grow(Neighbourhood.sizeBytes(items));
-              found.add(new Found(graph, from, reached, edgeIds, items));
-            });
+            side.forward ? leg.stride() : Objects.requireNonNull(leg.back()), liveLists[side.part]);
     for (Neighbourhood graph : graphs) {
-      for (Neighbourhood.State state : side.of(graph).nearest(side.part)) {
+      Counts counts = walkOf(graph).countsOf(side.part);
+      for (Neighbourhood.State state : graph.fringe(side.forward).nearest(side.part)) {
         int count = countOf(state);
-        if (side.forward ? count < leg.max() : leg.countsBefore(count).length > 0) {
+        if (side.forward ? count < counts.max() : counts.before(count).length > 0) {
           frontier.add(graph, state);
         }
       }
     }
     if (frontier.size() == 0) {
-      return found;
+      return List.of();
     }
     double estimate = frontier.size() * fanOuts.getOrDefault(side, 1.0);
     long most =
-        leg.back() == null ? Long.MAX_VALUE : Math.max(Batch.ROWS, (long) (TOLERANCE * estimate));
-    boolean whole = frontier.read(execution, batch, memory, most);
-    fanOuts.put(side, Math.max(1, (double) found.size() / frontier.size()));
-    return whole ? found : null;
+        graphs.getFirst().isAimed()
+            ? Math.max(Batch.ROWS, (long) (TOLERANCE * estimate))
+            : Long.MAX_VALUE;
+    boolean whole =
+        frontier.read(
+            execution, batch, memory, () -> frontier.found.size() > most || tooMuch.getAsBoolean());
+    fanOuts.put(side, Math.max(1, (double) frontier.found.size() / frontier.size()));
+    return whole ? frontier.found : null;
   }
 
-  private void addRepetition(Side side, Found found) {
-    Leg leg = legs.get(side.part);
-    int arcs = found.edgeIds.length;
+  private void addRepetition(Side side, Frontier.Found found) {
+    Counts counts = walkOf(found.graph()).countsOf(side.part);
+    int arcs = found.edgeIds().length;
     if (side.forward) {
-      Neighbourhood.Key to = key(found.reached, side.part, leg.countAfter(countOf(found.from)));
-      found.graph.addFrom(found.from, to, arcs, found.edgeIds, found.items);
+      found
+          .graph()
+          .addFrom(
+              found, key(found.reached(), side.part, counts.after(countOf(found.from()))), arcs);
     } else {
-      for (int count : leg.countsBefore(countOf(found.from))) {
-        found.graph.addInto(
-            found.from, key(found.reached, side.part, count), arcs, found.edgeIds, found.items);
+      for (int count : counts.before(countOf(found.from()))) {
+        found.graph().addInto(found, key(found.reached(), side.part, count), arcs);
       }
     }
   }
 
   /** Takes the nearest states, and tests those that may be the node after a leg. */
   private void passNodes(Side side, List<Neighbourhood> graphs, int passed) {
-    Leg leg = legs.get(passed);
-    Frontier frontier =
-        new Frontier(
-            leg.node(),
-            new int[0],
-            (graph, state, _, _, _) -> {
-              if (side.forward) {
-                leave(graph, state);
-              } else {
-                enter(graph, state, passed);
-              }
-            });
+    Frontier frontier = new Frontier(legs.get(passed).node(), new int[0]);
     for (Neighbourhood graph : graphs) {
-      for (Neighbourhood.State state : graph.take(side.of(graph), side.part)) {
-        if (side.forward ? countOf(state) >= leg.min() : countOf(state) == 0) {
+      int min = walkOf(graph).countsOf(passed).min();
+      for (Neighbourhood.State state : graph.take(side.forward, side.part)) {
+        if (side.forward ? countOf(state) >= min : countOf(state) == 0) {
           frontier.add(graph, state);
         }
       }
     }
-    frontier.read(execution, batch, memory, Long.MAX_VALUE);
-  }
-
-  private void leave(Neighbourhood graph, Neighbourhood.State from) {
-    Neighbourhood.State past =
-        graph.addFrom(
-            from, key(from.vertex, from.part + 1, 0), 1, Neighbourhood.NO_EDGES, List.of());
-    if (past.part == legs.size()) {
-      onEnd.accept(graph, past);
+    frontier.read(execution, batch, memory, () -> false);
+    for (Frontier.Found node : frontier.found) {
+      if (side.forward) {
+        leave(node, passed);
+      } else {
+        enter(node, passed);
+      }
     }
   }
 
-  private void enter(Neighbourhood graph, Neighbourhood.State to, int leg) {
-    for (int count = legs.get(leg).min(); count <= legs.get(leg).topCount(); count++) {
-      graph.addInto(to, key(to.vertex, leg, count), 1, Neighbourhood.NO_EDGES, List.of());
+  private void leave(Frontier.Found node, int leg) {
+    Neighbourhood.State past = node.graph().addFrom(node, key(node.reached(), leg + 1, 0), 1);
+    if (past.part == legs.size()) {
+      walkOf(node.graph()).addEnd(past);
+    }
+  }
+
+  private void enter(Frontier.Found node, int leg) {
+    Counts counts = walkOf(node.graph()).countsOf(leg);
+    for (int count = counts.min(); count <= counts.top(); count++) {
+      node.graph().addInto(node, key(node.reached(), leg, count), 1);
     }
   }
 }

@@ -4,14 +4,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.cypher.function.Pace;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.query.batch.Batch;
@@ -36,6 +35,7 @@ public final class PatternSearchStep extends StreamingStep {
   private final List<Leg> legs;
   private final Conditions conditions;
   private final Selection selection;
+  private final long leastArcs;
   private final int[][] liveLists;
   private int[] liveSlots = {};
 
@@ -43,6 +43,7 @@ public final class PatternSearchStep extends StreamingStep {
    * The pattern.
    *
    * @param toSlot null unless the last node is bound
+   * @param targets null unless it is named by values instead
    * @param legs in the order in which they are walked
    * @param reversed whether that order is from right to left, so that lists must be turned round
    * @param text for EXPLAIN
@@ -50,36 +51,21 @@ public final class PatternSearchStep extends StreamingStep {
   public record Shape(
       int fromSlot,
       @Nullable Integer toSlot,
+      @Nullable Targets targets,
       List<Leg> legs,
       boolean reversed,
       int lengthSlot,
       String text) {}
-
-  /** One row's search, and the number of arcs that it tries next. */
-  private static final class Walk {
-    final Neighbourhood graph;
-    // By the number of each state that is past the last node.
-    final Map<Integer, Selection.Tally> ends = new HashMap<>();
-    final Lengths lengths;
-    int arcs;
-
-    Walk(Neighbourhood graph, Lengths lengths) {
-      this.graph = graph;
-      this.lengths = lengths;
-    }
-
-    BitSet openEnds() {
-      BitSet open = new BitSet();
-      ends.forEach((state, tally) -> open.set(state, tally.wants(arcs)));
-      return open;
-    }
-  }
 
   public PatternSearchStep(Shape shape, Conditions conditions, Selection selection) {
     this.shape = shape;
     this.legs = shape.legs;
     this.conditions = conditions;
     this.selection = selection;
+    this.leastArcs =
+        legs.stream()
+            .mapToLong(leg -> 1 + (long) leg.counts().min() * leg.stride().edges().size())
+            .sum();
     this.liveLists = new int[legs.size()][];
   }
 
@@ -100,6 +86,9 @@ public final class PatternSearchStep extends StreamingStep {
       }
       leg.node().require(demand, Demand.Duplicates.KEPT, false, new int[0], false);
     }
+    if (shape.targets != null) {
+      shape.targets.require(demand);
+    }
     demand.mayDropRows();
     demand.use(shape.fromSlot);
     if (shape.toSlot != null) {
@@ -118,83 +107,81 @@ public final class PatternSearchStep extends StreamingStep {
   private boolean search(Execution execution, Batch batch, IntList rows, Sink next) {
     // Refuses a bad count even if there is no path.
     Selection.Tally _ = selection.newTally(execution);
-    Map<Neighbourhood, Walk> open = new LinkedHashMap<>();
-    for (int row : rows.toIntArray()) {
-      Neighbourhood graph =
-          new Neighbourhood(
-              row,
-              legs.size() + 1,
-              PatternReader.key(batch.vertices(shape.fromSlot).get(row), 0, 0),
-              shape.toSlot == null
-                  ? null
-                  : PatternReader.key(batch.vertices(shape.toSlot).get(row), legs.size(), 0));
-      open.put(graph, new Walk(graph, new Lengths(conditions.onLength(), shape.lengthSlot, 1)));
-    }
+    Map<Integer, PatternWalk> open = new LinkedHashMap<>();
+    rows.forEach((int row) -> open.put(row, newWalk(execution, batch, row)));
     Memory.Reservation memory = execution.reserve();
-    PatternReader reader =
-        new PatternReader(
-            execution,
-            batch,
-            legs,
-            liveLists,
-            memory,
-            (graph, end) -> addEnd(execution, Objects.requireNonNull(open.get(graph)), end.number));
+    PatternReader reader = new PatternReader(execution, batch, legs, liveLists, memory, open);
+    BooleanSupplier isCramped = () -> Search.isCramped(execution, memory);
+    Targets unsought = shape.targets;
     boolean[] more = {true};
     Sink watched = paths -> more[0] = next.accept(paths);
     while (more[0] && !open.isEmpty()) {
-      reader.grow(open.keySet());
-      memory.resize(open.keySet().stream().mapToLong(Neighbourhood::sizeBytes).sum());
+      // A scan may cost far more than the whole search, so it waits until that has grown large.
+      if (unsought != null && (unsought.unique() || isCramped.getAsBoolean())) {
+        unsought.aim(execution, batch, List.copyOf(open.values()));
+        unsought = null;
+      } else {
+        memory.resize(open.values().stream().mapToLong(walk -> walk.graph().sizeBytes()).sum());
+        reader.grow(unsought == null ? () -> false : isCramped);
+      }
       open.values().removeIf(walk -> more[0] && !tryKnownLengths(execution, batch, walk, watched));
     }
     memory.release();
     return more[0];
   }
 
-  private void addEnd(Execution execution, Walk walk, int state) {
-    walk.ends.computeIfAbsent(state, _ -> selection.newTally(execution));
+  private PatternWalk newWalk(Execution execution, Batch batch, int row) {
+    PatternWalk walk =
+        new PatternWalk(
+            row,
+            legs,
+            batch.vertices(shape.fromSlot).get(row),
+            new Lengths(conditions.onLength(), shape.lengthSlot, 1),
+            () -> selection.newTally(execution));
+    if (shape.toSlot != null) {
+      walk.aimAt(List.of(batch.vertices(shape.toSlot).get(row)));
+    }
+    return walk;
   }
 
   /** Tries each length whose paths have all been read. Returns whether to read on. */
-  private boolean tryKnownLengths(Execution execution, Batch batch, Walk walk, Sink next) {
-    boolean oneEnd = shape.toSlot != null;
-    if (walk.ends.isEmpty() && walk.graph.connects()) {
-      walk.graph.ends().stream().forEach(end -> addEnd(execution, walk, end));
-    }
-    for (; walk.graph.covers(walk.arcs); walk.arcs++) {
-      if (walk.openEnds().isEmpty()) {
-        if (walk.graph.isComplete() || (oneEnd && !walk.ends.isEmpty())) {
-          return false;
-        }
-      } else if (walk.arcs < legs.size()
-          || !walk.lengths.mayPass(execution, batch, walk.graph.row, walk.arcs - legs.size())) {
-        if (!walk.graph.mayExceed(walk.arcs)) {
-          return false;
-        }
-      } else if (!tryLength(execution, batch, walk, next)) {
+  private boolean tryKnownLengths(Execution execution, Batch batch, PatternWalk walk, Sink next) {
+    for (Pace pace = new Pace(execution); !walk.isOver(); walk.lengthen()) {
+      if (!walk.graph().covers(walk.arcs())) {
+        return true;
+      }
+      pace.spend(1 + walk.graph().arcCount());
+      boolean mayMatch =
+          walk.arcs() >= leastArcs
+              && walk.hasCandidates()
+              && walk.lengths.mayPass(execution, batch, walk.row, walk.arcs() - legs.size());
+      if (!(mayMatch
+          ? tryLength(execution, batch, walk, next)
+          : walk.graph().mayExceed(walk.arcs()))) {
         return false;
       }
     }
-    return !oneEnd || walk.ends.isEmpty() || !walk.openEnds().isEmpty();
+    return false;
   }
 
   /** Returns whether longer paths may be wanted. */
-  private boolean tryLength(Execution execution, Batch batch, Walk walk, Sink next) {
+  private boolean tryLength(Execution execution, Batch batch, PatternWalk walk, Sink next) {
     Candidates candidates =
         new Candidates(
-            execution, conditions.onPath(), walk.arcs, found -> rowsOf(batch, walk, found), next);
-    PathsOfLength paths = new PathsOfLength(execution, walk.graph, walk.arcs, walk::openEnds);
+            execution, conditions.onPath(), walk.arcs(), found -> rowsOf(batch, walk, found), next);
+    PathsOfLength paths = new PathsOfLength(execution, walk.graph(), walk.arcs(), walk::openEnds);
     paths.forEach(path -> {
-      Selection.Tally tally = Objects.requireNonNull(walk.ends.get(path.getLast().to().number));
-      return !tally.wants(walk.arcs) || candidates.add(path, tally);
+      Selection.Tally tally = walk.tallyOf(path.getLast().to());
+      return !tally.wants(walk.arcs()) || candidates.add(path, tally);
     });
     return candidates.flush() && paths.longerMayExist();
   }
 
-  private Batch rowsOf(Batch batch, Walk walk, List<List<Neighbourhood.Arc>> paths) {
+  private Batch rowsOf(Batch batch, PatternWalk walk, List<List<Neighbourhood.Arc>> paths) {
     int[] sameRow = new int[paths.size()];
-    Arrays.fill(sameRow, walk.graph.row);
+    Arrays.fill(sameRow, walk.row);
     Batch rows = batch.select(sameRow, sameRow.length);
-    rows.set(shape.lengthSlot, Columns.filled((long) walk.arcs - legs.size(), sameRow.length));
+    rows.set(shape.lengthSlot, Columns.filled((long) walk.arcs() - legs.size(), sameRow.length));
     // For each path, its next arc.
     int[] positions = new int[paths.size()];
     for (int i = 0; i < legs.size(); i++) {
@@ -239,7 +226,9 @@ public final class PatternSearchStep extends StreamingStep {
                 legs.stream()
                     .flatMap(leg -> Stream.concat(leg.strides().stream(), Stream.of(leg.node())))
                     .map(Stride::pipeline),
-                Stream.of(conditions.onPath()))
+                Stream.concat(
+                    Stream.of(conditions.onPath()),
+                    Stream.ofNullable(shape.targets).map(Targets::pipeline)))
             .toList());
   }
 }

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class RepeatStep extends StreamingStep {
   private static final int PATH_BYTES = 64;
 
+  /** With bounds so few edges apart, a search that must record its strides would spare little. */
+  private static final int MOST_LISTED_SPAN = 2;
+
   private final Repetition link;
   private final Stride first;
   private final Stride stride;
@@ -85,7 +88,8 @@ public final class RepeatStep extends StreamingStep {
     onlyEnds =
         crossing != null
             && demand.duplicates() == Demand.Duplicates.IGNORED
-            && link.min() <= 1
+            && (Reach.isPlain(link, stride)
+                || (long) (link.max() - link.min()) * stride.edges().size() > MOST_LISTED_SPAN)
             && liveItems.length == 0
             && strides().size() == 1
             && !trailNeeded
@@ -101,7 +105,7 @@ public final class RepeatStep extends StreamingStep {
       each.require(
           demand,
           onlyEnds ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT,
-          !onlyEnds || Reach.needsEdgeIds(link, requireNonNull(crossing)),
+          !onlyEnds || Reach.needsEdgeIds(link, stride, requireNonNull(crossing)),
           liveItems,
           stable);
     }
@@ -126,7 +130,7 @@ public final class RepeatStep extends StreamingStep {
       return true;
     }
     if (onlyEnds) {
-      return Search.inGroups(
+      return Search.inGroupsThatFit(
           rows,
           group ->
               new Reach(

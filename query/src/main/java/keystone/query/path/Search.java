@@ -4,11 +4,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 
 /** A breadth-first search from one vertex. Many advance together, a level in one round. */
 final class Search {
@@ -16,6 +18,19 @@ final class Search {
   private static final int GROUP_ROWS = 256;
 
   private static final int VERTEX_BYTES = 48;
+
+  /** How the searches of a group ended. */
+  enum Outcome {
+    DONE,
+    /** No more rows are wanted. */
+    STOPPED,
+    /** They were given up. That of a single row never is. */
+    TOO_LARGE;
+
+    static Outcome of(boolean moreAreWanted) {
+      return moreAreWanted ? DONE : STOPPED;
+    }
+  }
 
   /** Hears of each stride that a search makes from its frontier. */
   @FunctionalInterface
@@ -45,12 +60,32 @@ final class Search {
 
   /** Calls for a few of the rows at a time, until a call returns false. */
   static boolean inGroups(IntArrayList rows, Predicate<IntList> search) {
-    for (int from = 0; from < rows.size(); from += GROUP_ROWS) {
-      if (!search.test(rows.subList(from, Math.min(rows.size(), from + GROUP_ROWS)))) {
-        return false;
+    return inGroupsThatFit(rows, group -> Outcome.of(search.test(group)));
+  }
+
+  /** The same, but the rows of a group that was too large are searched again, in smaller ones. */
+  static boolean inGroupsThatFit(IntArrayList rows, Function<IntList, Outcome> search) {
+    for (int from = 0, width = GROUP_ROWS; from < rows.size(); ) {
+      IntList group = rows.subList(from, Math.min(rows.size(), from + width));
+      switch (search.apply(group)) {
+        case DONE -> from += group.size();
+        case TOO_LARGE -> width = narrowed(group.size());
+        case STOPPED -> {
+          return false;
+        }
       }
     }
     return true;
+  }
+
+  /** Whether a group holds so much that its searches should go to some trouble to hold less. */
+  static boolean isCramped(Execution execution, Memory.Reservation held) {
+    return held.bytes() > execution.graph().memoryLimitBytes() / 8;
+  }
+
+  /** How many rows search at once, after so many were cramped. */
+  static int narrowed(int rows) {
+    return Math.ceilDiv(rows, 4);
   }
 
   /** Starts a new level in each search, and strides from its last. Returns false if stopped. */

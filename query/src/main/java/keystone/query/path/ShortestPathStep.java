@@ -81,10 +81,11 @@ public final class ShortestPathStep extends StreamingStep {
 
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
-    return Search.inGroups(link.usableRows(batch), rows -> search(execution, batch, rows, next));
+    return Search.inGroupsThatFit(
+        link.usableRows(batch), rows -> search(execution, batch, rows, next));
   }
 
-  private boolean search(Execution execution, Batch batch, IntList rows, Sink next) {
+  private Search.Outcome search(Execution execution, Batch batch, IntList rows, Sink next) {
     VertexColumn starts = batch.vertices(link.fromSlot());
     VertexColumn targets = batch.vertices(link.toSlot());
     Map<Integer, Ends> byRow = new LinkedHashMap<>();
@@ -106,10 +107,14 @@ public final class ShortestPathStep extends StreamingStep {
         }
       }
       execution.sideBySide(open.size(), sides);
+      if (byRow.size() > 1 && Search.isCramped(execution, memory)) {
+        memory.release();
+        return Search.Outcome.TOO_LARGE;
+      }
     }
     boolean more = emit(execution, batch, byRow, next);
     memory.release();
-    return more;
+    return Search.Outcome.of(more);
   }
 
   private boolean isToExtend(Ends ends, boolean fromStart) {
@@ -171,7 +176,7 @@ public final class ShortestPathStep extends StreamingStep {
             kept.addColumn(edges);
           }
           memory.grow(Search.sizeBytes(strides.size()) + kept.heapBytes());
-          return true;
+          return byRow.size() == 1 || !Search.isCramped(execution, memory);
         });
   }
 

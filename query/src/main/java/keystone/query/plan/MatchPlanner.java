@@ -43,6 +43,7 @@ final class MatchPlanner {
   private final RepeatPlanner repeats;
   private final List<Link> remaining;
   private final ShortlistPlanner shortlists;
+  private boolean scansForEnds = true;
 
   /** A link, and whether it is walked from right to left. */
   private record Walk(Link link, boolean reversed) {
@@ -74,6 +75,12 @@ final class MatchPlanner {
     this.repeats = new RepeatPlanner(builder, predicates, uniqueness);
     this.remaining = new ArrayList<>(pattern.links);
     this.shortlists = new ShortlistPlanner(builder, pattern, predicates, remaining);
+  }
+
+  /** Has a selector search only between ends that its link joins, however few they seem to be. */
+  MatchPlanner withReachedEnds() {
+    scansForEnds = false;
+    return this;
   }
 
   /** Plans it as one of the statement's own clauses, whose order pages may show. */
@@ -132,7 +139,7 @@ final class MatchPlanner {
   private boolean hasNarrowEnd(Link link) {
     String far = builder.scope.has(link.left()) ? link.right() : link.left();
     return predicates.idsOf(far, ScalarFunction.ELEMENT_ID) != null
-        || predicates.testsOn(far).stream().anyMatch(Predicates.Test::isExact);
+        || (scansForEnds && predicates.testsOn(far).stream().anyMatch(Predicates.Test::isExact));
   }
 
   /** Takes in a node that an earlier clause bound. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,15 +13,17 @@ import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
-import keystone.model.catalog.Unique;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
 import keystone.query.path.Conditions;
+import keystone.query.path.Counts;
 import keystone.query.path.Leg;
 import keystone.query.path.PatternSearchStep;
 import keystone.query.path.Stride;
+import keystone.query.path.Targets;
+import keystone.query.plan.NamedNodes.Selectivity;
 import keystone.query.relational.FilterStep;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +33,14 @@ import org.jspecify.annotations.Nullable;
  * edge, or else on the path as a whole.
  */
 final class PatternSearchPlanner {
-  /** Going back into a bounded link makes a state for each count at which it may end. */
-  private static final int MOST_COUNTS = 100;
-
   private final Builder builder;
   private final PathPattern pattern;
   private final String path;
   private final List<Expression> terms;
+  private final NamedNodes nodes;
   private final int last;
-  private final boolean fromBothEnds;
+
+  private final boolean ignoresConstraints;
   private final boolean reversed;
   // The positions of the ends that are bound before the search.
   private final List<Integer> givenEnds = new ArrayList<>();
@@ -46,7 +48,6 @@ final class PatternSearchPlanner {
   private final Set<String> sought = new HashSet<>();
   private final Clause.Match source;
   private boolean namesRepeat;
-  private boolean ignoresConstraints;
 
   /** Takes a pattern that has a name, as have all its parts. */
   PatternSearchPlanner(
@@ -55,20 +56,17 @@ final class PatternSearchPlanner {
     this.pattern = pattern;
     this.path = Objects.requireNonNull(pattern.variable());
     this.terms = Expressions.conjuncts(where);
+    this.nodes = new NamedNodes(builder, pattern, terms);
     this.last = pattern.links().size();
     this.source = source;
-    // Where it starts decides the order of pages, unless it finds at most one path.
+    // Where it starts decides which of several equally short paths come first.
     Routes routes = builder.context.routes;
-    this.ignoresConstraints =
-        (routes.plain || routes.detourOf(source) != null)
-            && !(areBothNamed() && pattern.selector().keepsOne());
+    this.ignoresConstraints = routes.plain || routes.detourOf(source) != null;
     int preference = selectivity(last).compareTo(selectivity(0));
-    boolean bothNamed = areBothNamed();
-    this.fromBothEnds = bothNamed && canGoBack();
+    boolean bothNamed = selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
     // A search from one end follows the arrows if it has the choice, as a MATCH does.
     this.reversed =
-        preference > 0
-            || (preference == 0 && !fromBothEnds && longLinksPoint(PathPattern.Arrow.LEFT));
+        preference > 0 || (preference == 0 && !bothNamed && longLinksPoint(PathPattern.Arrow.LEFT));
     givenEnds.add(reversed ? last : 0);
     if (bothNamed) {
       givenEnds.add(reversed ? 0 : last);
@@ -85,16 +83,6 @@ final class PatternSearchPlanner {
     }
   }
 
-  private enum Selectivity {
-    NONE,
-    SOME,
-    ONE
-  }
-
-  private boolean areBothNamed() {
-    return selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
-  }
-
   boolean suits() {
     Set<String> single = new HashSet<>();
     for (int i = 0; i <= last; i++) {
@@ -106,7 +94,6 @@ final class PatternSearchPlanner {
       }
     }
     return selectivity(givenEnds.getFirst()) != Selectivity.NONE
-        && (fromBothEnds || !meetsInTheMiddle())
         && !namesRepeat
         && pattern.nodes().stream()
             .allMatch(node -> isLocal(new Mentions().add(node.properties()), Set.of()))
@@ -121,7 +108,7 @@ final class PatternSearchPlanner {
   }
 
   void plan() {
-    Route route = new Route(builder.pipeline);
+    Route route = Route.ofChosenPaths(builder.pipeline);
 
     givenEnds.forEach(
         end -> route.moves.add(new Route.Move(Route.Kind.UNSORTABLE, end, new BitSet())));
@@ -139,12 +126,13 @@ final class PatternSearchPlanner {
     String far = Patterns.nodeName(pattern, reversed ? 0 : last);
     Integer toSlot = builder.scope.has(far) ? builder.vertex(far).slot() : null;
     int fromSlot = builder.vertex(Patterns.nodeName(pattern, givenEnds.getFirst())).slot();
+    Targets targets = toSlot == null ? targets(reversed ? 0 : last) : null;
     Scope after = builder.scope.copy();
     List<Leg> legs = new ArrayList<>();
     List<String> links = new ArrayList<>();
     for (int i = 0; i < last; i++) {
       links.add(builder.context.hiddenName());
-      legs.add(leg(i, links.getLast(), toSlot != null && canGoBack(), after));
+      legs.add(leg(i, links.getLast(), toSlot != null || targets != null, after));
     }
     builder.scope = after;
     int lengthSlot = builder.newSlot();
@@ -165,6 +153,7 @@ final class PatternSearchPlanner {
             new PatternSearchStep.Shape(
                 fromSlot,
                 toSlot,
+                targets,
                 reversed ? legs.reversed() : legs,
                 reversed,
                 lengthSlot,
@@ -174,6 +163,24 @@ final class PatternSearchPlanner {
     // In a slot, which is what an OPTIONAL makes null.
     after.bind(
         path, new Binding.Path(new Slot(builder.project(whole, path)), new Slot(lengthSlot)));
+  }
+
+  /** Null unless the node at this position is named by values. */
+  private @Nullable Targets targets(int position) {
+    Map<String, Expression> values = nodes.equated(position);
+    if (values.isEmpty()) {
+      return null;
+    }
+    String name = Patterns.nodeName(pattern, position);
+    PathPattern.Node node =
+        new PathPattern.Node(
+            name, pattern.nodes().get(position).labels(), new Expression.MapLiteral(values));
+    Builder inner = builder.nested(builder.scope.copy());
+    new MatchPlanner(inner, List.of(alone(node)), null).plan();
+    return new Targets(
+        inner.pipeline,
+        inner.vertex(name).slot(),
+        nodes.selectivity(position, true) == Selectivity.ONE);
   }
 
   /** Binds its variables in the scope that follows the search. */
@@ -208,8 +215,7 @@ final class PatternSearchPlanner {
     return new Leg(
         stride,
         back,
-        group.repeat().min(),
-        group.repeat().max(),
+        new Counts(group.repeat().min(), group.repeat().max()),
         repeats,
         slots,
         test(reached),
@@ -273,26 +279,6 @@ final class PatternSearchPlanner {
         .toList();
   }
 
-  private boolean canGoBack() {
-    return pattern.links().stream()
-        .map(link ->
-            link instanceof PathPattern.Group group
-                ? group.repeat()
-                : ((PathPattern.Relationship) link).repeat())
-        .allMatch(repeat ->
-            repeat == null
-                || repeat.max() == PathPattern.Repeat.UNBOUNDED
-                || repeat.max() - repeat.min() < MOST_COUNTS);
-  }
-
-  /** As for a common ancestor. From either end alone, it would read all that lies below those. */
-  private boolean meetsInTheMiddle() {
-    return selectivity(0) != Selectivity.NONE
-        && selectivity(last) != Selectivity.NONE
-        && longLinksPoint(PathPattern.Arrow.LEFT)
-        && longLinksPoint(PathPattern.Arrow.RIGHT);
-  }
-
   private boolean longLinksPoint(PathPattern.Arrow arrow) {
     return pattern.links().stream()
         .filter(SearchedLinks::isLong)
@@ -303,42 +289,8 @@ final class PatternSearchPlanner {
         .anyMatch(step -> ((PathPattern.Relationship) step).arrow() == arrow);
   }
 
-  /** How well the node at a position is named. */
   private Selectivity selectivity(int position) {
-    PathPattern.Node node = pattern.nodes().get(position);
-    String name = Patterns.nodeName(pattern, position);
-    Set<String> equated = new HashSet<>(Patterns.entries(node.properties()).keySet());
-    for (Expression term : terms) {
-      if (term
-              instanceof
-              Expression.Binary(var operator, Expression.Property(var subject, var key), var value)
-          && operator == BinaryOperator.EQUAL
-          && subject.equals(new Expression.Variable(name))
-          && Mentions.of(value).variables.stream().allMatch(builder.scope::has)) {
-        equated.add(key);
-      }
-    }
-    int label =
-        builder.context.labels.namedSoleLabel(
-            node.labels() == null ? List.of() : List.of(node.labels()));
-    if (builder.scope.has(name)
-        || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
-        || (!ignoresConstraints
-            && builder.context.catalog.uniques().stream()
-                .anyMatch(unique ->
-                    unique.findsVertices()
-                        && unique.label() == label
-                        && isNamedBy(unique, equated)))) {
-      return Selectivity.ONE;
-    }
-    return equated.isEmpty() ? Selectivity.NONE : Selectivity.SOME;
-  }
-
-  private boolean isNamedBy(Unique unique, Set<String> equated) {
-    return !unique.isDropped()
-        && unique.properties().stream()
-            .map(builder.context.catalog.properties()::name)
-            .allMatch(equated::contains);
+    return nodes.selectivity(position, !ignoresConstraints);
   }
 
   private static PathPattern alone(PathPattern.Node node) {

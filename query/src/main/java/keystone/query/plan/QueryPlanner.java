@@ -167,6 +167,9 @@ final class QueryPlanner {
 
   private void match(Clause.Match match, Deque<Clause> rest) {
     if (!match.optional()) {
+      if (ShortestFirstPlanner.tryPlan(builder, match, rest.peek())) {
+        return;
+      }
       List<Clause.Match> joined = new ArrayList<>(List.of(match));
       while (joins()
           && rest.peek() instanceof Clause.Match next

@@ -86,9 +86,7 @@ final class RepeatPlanner {
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 
-  /**
-   * How each repetition's one edge can be crossed, or null if it has several or is left to chance.
-   */
+  /** How each repetition's first edge can be crossed, or null if that is left to chance. */
   private static Cycles.@Nullable Crossing crossingOf(Link link) {
     return switch (link.syntax()) {
       case PathPattern.Relationship edge ->
@@ -96,9 +94,7 @@ final class RepeatPlanner {
               ? Cycles.Crossing.BOTH_WAYS
               : Cycles.Crossing.ONE_WAY;
       case PathPattern.Group group ->
-          group.body().links().size() > 1 || new Mentions().add(group).unrepeatable
-              ? null
-              : crossingOf(group);
+          new Mentions().add(group).unrepeatable ? null : crossingOf(group);
     };
   }
 
@@ -141,6 +137,8 @@ final class RepeatPlanner {
     }
     if (link.selector().form() == PathPattern.Selector.Form.PREFIX) {
       strides.avoidEdgesOf(uniqueness);
+    } else {
+      SelectorPlanner.refuseDeleted(builder, link.left());
     }
     List<Predicates.Term> onWholePath =
         predicates.pending().stream()

@@ -11,6 +11,7 @@ final class Route {
 
   private final Pipeline pipeline;
   private int steps;
+  private boolean choosesPaths;
 
   /** By what the results of a move are ordered. */
   enum Kind {
@@ -33,6 +34,13 @@ final class Route {
     this.pipeline = pipeline;
   }
 
+  /** For a selector. Its route also decides which rows there are, and no later sort hides that. */
+  static Route ofChosenPaths(Pipeline pipeline) {
+    Route route = new Route(pipeline);
+    route.choosesPaths = true;
+    return route;
+  }
+
   void end() {
     steps = pipeline.steps().size();
   }
@@ -44,6 +52,6 @@ final class Route {
 
   /** Whether a page shows its order. Ask once the plan is made. */
   boolean isPaged() {
-    return pipeline.isStableAfter(steps);
+    return choosesPaths ? pipeline.isPagedAfter(steps) : pipeline.isStableAfter(steps);
   }
 }

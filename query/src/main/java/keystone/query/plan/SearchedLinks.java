@@ -40,10 +40,10 @@ final class SearchedLinks {
     return new SearchedLinks(builder, pattern, where).choose();
   }
 
-  /** Whether a link that is not among those searched has too many paths to list. */
-  static boolean leaveLongLink(PathPattern pattern, BitSet searched) {
-    return IntStream.range(0, pattern.links().size())
-        .anyMatch(link -> !searched.get(link) && isLong(pattern.links().get(link)));
+  /** Whether a long link would be listed, or searched for each vertex that another reaches. */
+  static boolean areNotEnough(PathPattern pattern, BitSet searched) {
+    return pattern.links().stream().filter(SearchedLinks::isLong).count()
+        > Math.min(1, searched.cardinality());
   }
 
   static boolean isLong(PathPattern.Link link) {

@@ -10,8 +10,11 @@ import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
+import keystone.query.execution.Evaluator;
+import keystone.query.expression.Call;
 import keystone.query.path.KeepShortestStep;
 import keystone.query.relational.ApplyStep;
+import keystone.query.relational.FilterStep;
 import keystone.query.relational.SortStep;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,20 @@ final class SelectorPlanner {
 
   static boolean suits(Clause.Match match) {
     return match.patterns().getFirst().selector().form() == PathPattern.Selector.Form.PREFIX;
+  }
+
+  /** As in Neo4j, a search for shortest paths cannot start at a deleted vertex. */
+  static void refuseDeleted(Builder builder, String end) {
+    if (builder.context.mayMeetDeleted && builder.scope.has(end)) {
+      Evaluator check =
+          Call.pure(
+              List.of(builder.scope.get(end).value()),
+              (v, execution) -> {
+                execution.entities().checkSearchable(v[0]);
+                return true;
+              });
+      builder.add(new FilterStep(check, Text.name(end) + " is not deleted"));
+    }
   }
 
   static void plan(Builder builder, Clause.Match match) {
@@ -43,6 +60,12 @@ final class SelectorPlanner {
       (onEnds ? before : after).add(term);
     }
     Expression where = before.isEmpty() ? null : Expressions.join(BinaryOperator.AND, before);
+    for (PathPattern.Node node : List.of(pattern.nodes().getFirst(), pattern.nodes().getLast())) {
+      // A test of the vertex may drop its row first.
+      if (!start.equals(end) && node.labels() == null && where == null) {
+        refuseDeleted(builder, Objects.requireNonNull(node.variable()));
+      }
+    }
     if (pattern.links().size() == 1 && builder.context.uses(Optimisation.MEETING_SEARCHES)) {
       new MatchPlanner(builder, List.of(pattern), where).planAs(match);
     } else {
@@ -54,7 +77,7 @@ final class SelectorPlanner {
   /**
    * Matches the paths, sorts them by length, and keeps the first for each pair of ends. Of a link
    * that is searched, it matches only the first paths for each match of the rest. If that would
-   * leave a long link to be listed, the whole pattern is searched where it can be.
+   * leave another long link, the whole pattern is searched where it can be.
    */
   private static void keepShortest(
       Builder builder,
@@ -67,7 +90,7 @@ final class SelectorPlanner {
     Clause.Match match = new Clause.Match(false, List.of(named), where);
     BitSet searched = SearchedLinks.of(builder, named, where);
     if (builder.context.uses(Optimisation.MEETING_SEARCHES)
-        && SearchedLinks.leaveLongLink(named, searched)) {
+        && SearchedLinks.areNotEnough(named, searched)) {
       PatternSearchPlanner whole = new PatternSearchPlanner(builder, source, named, where);
       if (whole.suits()) {
         whole.plan();

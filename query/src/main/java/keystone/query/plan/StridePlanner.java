@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
+import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Quantifier;
+import keystone.cypher.ast.Query;
 import keystone.cypher.ast.UnaryOperator;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
@@ -207,41 +210,67 @@ final class StridePlanner {
 
   /**
    * What one stride can test of a condition on part of the path. A stride does not know its place,
-   * so whatever lies at an end that the part leaves out passes. A path may also pass through its
-   * own end, which is why the whole condition is still tested on each path.
+   * so whatever lies as near to an end as the part leaves out passes. A path may also come back
+   * there, which is why the whole condition is still tested on each path.
    */
   private List<Expression> impliedBy(Partial partial, Scope outer, boolean reversed) {
     PathPart part = partial.part;
     String start = Patterns.nodeName(body, reversed ? 1 : 0);
     String end = Patterns.nodeName(body, reversed ? 0 : 1);
-    Expression atNear = same(start, link.from(reversed));
-    Expression atFar = same(end, link.to(reversed));
-    boolean farIsUnknown = part.skipsFar(reversed) && !outer.has(link.to(reversed));
-    List<Expression> any = new ArrayList<>();
-    String tested;
-    if (part.ofVertices()) {
-      tested = farIsUnknown ? start : end;
-      if (farIsUnknown ? part.skipsNear(reversed) : part.skipsFar(reversed)) {
-        any.add(farIsUnknown ? atNear : atFar);
+    int skipsNear = part.skipsNear(reversed);
+    int skipsFar = part.skipsFar(reversed);
+    String tested = part.ofVertices() ? end : Patterns.edgeNames(body).getFirst();
+    if (skipsFar > 0 && !outer.has(link.to(reversed))) {
+      if (!part.ofVertices() || skipsFar > 1) {
+        return List.of();
       }
-    } else if (farIsUnknown) {
+      // No stride starts at the last vertex.
+      tested = start;
+      skipsFar = 0;
+    } else if (part.ofVertices()) {
+      // None ends at the first.
+      skipsNear--;
+    }
+    if (Math.max(skipsNear, skipsFar) > 1 && !SearchedLinks.isLong(link.syntax())) {
       return List.of();
-    } else {
-      tested = Patterns.edgeNames(body).getFirst();
-      if (part.skipsNear(reversed)) {
-        any.add(atNear);
+    }
+    List<Expression> any = new ArrayList<>();
+    for (int hops = 0; hops < Math.max(skipsNear, skipsFar); hops++) {
+      if (hops < skipsNear) {
+        any.add(leadsTo(link.from(reversed), start, hops, reversed));
       }
-      if (part.skipsFar(reversed)) {
-        any.add(atFar);
+      if (hops < skipsFar) {
+        any.add(leadsTo(end, link.to(reversed), hops, reversed));
       }
     }
     any.add(renamed(partial.condition, partial.element, tested));
     return List.of(Expressions.join(BinaryOperator.OR, any));
   }
 
-  private static Expression same(String vertex, String other) {
-    return new Expression.Binary(
-        BinaryOperator.EQUAL, new Expression.Variable(vertex), new Expression.Variable(other));
+  /** Whether so many of the link's edges lead from one vertex to another. */
+  private Expression leadsTo(String from, String to, int hops, boolean reversed) {
+    if (hops == 0) {
+      return new Expression.Binary(
+          BinaryOperator.EQUAL, new Expression.Variable(from), new Expression.Variable(to));
+    }
+    PathPattern.Relationship edge = (PathPattern.Relationship) body.links().getFirst();
+    // A group's properties may refer to its own variables.
+    PathPattern.Link hop =
+        new PathPattern.Relationship(
+            null,
+            edge.types(),
+            link.syntax() instanceof PathPattern.Group ? null : edge.properties(),
+            Link.oriented(edge.arrow(), reversed),
+            null);
+    List<PathPattern.Node> nodes =
+        IntStream.rangeClosed(0, hops)
+            .mapToObj(i -> new PathPattern.Node(i == 0 ? from : i == hops ? to : null, null, null))
+            .toList();
+    PathPattern way =
+        new PathPattern(null, PathPattern.Selector.ALL, nodes, Collections.nCopies(hops, hop));
+    return new Expression.Subquery(
+        Expression.SubqueryKind.EXISTS,
+        new Query.Single(List.of(new Clause.Match(false, List.of(way), null))));
   }
 
   private static int[] bindAll(Builder inner, Collection<Expression> variables) {
@@ -292,6 +321,9 @@ final class StridePlanner {
     }
     if (!part.isWhole()) {
       partials.add(new Partial(part, element, condition));
+    } else if (!part.ofVertices()) {
+      conditions.add(renamed(condition, element, Patterns.edgeNames(body).getFirst()));
+      predicates.remove(term);
     } else {
       onVertices.add(renamed(condition, element, reached));
       predicates.remove(term);

@@ -193,6 +193,11 @@ public final class MemoryGraph implements Graph, Management {
   }
 
   @Override
+  public long memoryLimitBytes() {
+    return database.memoryBytes;
+  }
+
+  @Override
   public void charge(long bytes) {
     if (bytes > 0 && chargedBytes + bytes > database.memoryBytes) {
       throw new KeystoneException(ErrorCode.LIMIT_EXCEEDED, "The statement needs too much memory");
