@@ -2,6 +2,7 @@ package keystone.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.directory.client.ProxySession;
@@ -44,6 +45,22 @@ final class CopiedDirectoryTest {
     ReadVersion first = cluster.ask(proxy::nextVersion);
 
     assertThat(first.image().proxies()).containsExactly(new Address("proxy", 7687));
+  }
+
+  @Test
+  void proxiesThatRestartTogetherDoNotWaitForEachOthersOldSessions() {
+    SimulatedCluster cluster = SimulatedCluster.ofNodes(4, 3);
+    ReadVersion _ = cluster.ask(cluster.startProxy("p0", () -> Long.MAX_VALUE)::nextVersion);
+    ReadVersion _ = cluster.ask(cluster.startProxy("p1", () -> Long.MAX_VALUE)::nextVersion);
+    List.of("d0", "d1", "d2").forEach(name -> cluster.process(name).kill());
+    IntStream.range(0, 3).forEach(cluster::startMember);
+    long startNanos = cluster.simulation.nowNanos();
+    ProxySession _ = cluster.startProxy("p0", () -> Long.MAX_VALUE);
+
+    ReadVersion _ = cluster.ask(cluster.startProxy("p1", () -> Long.MAX_VALUE)::nextVersion);
+
+    assertThat(Duration.ofNanos(cluster.simulation.nowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(1_500));
   }
 
   @Test

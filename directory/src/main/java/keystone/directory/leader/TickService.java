@@ -47,6 +47,7 @@ final class TickService {
     final Uploads uploads = new Uploads();
     @Nullable Peer peer;
     boolean heard;
+    boolean succeeded;
     boolean serving;
     long oldestSnapshot;
 
@@ -160,21 +161,23 @@ final class TickService {
 
   /**
    * In a copy of a running cluster's disks, the log names the original's proxies as live, and a new
-   * one would send its drivers there. So it waits until each has been heard or has expired (W15).
+   * one would send its drivers there. So it waits until each has been heard or has expired (W15),
+   * unless a new proxy has called from its address.
    */
   private boolean mayBeOfferedAStranger(Tick opening) {
     if (state.sessions().withNonce(opening.nonce()) != null) {
       return false;
     }
+    boolean stranger = false;
     for (Session session : state.sessions().current()) {
       KnownProxy proxy = session.isLive() ? session.asProxy() : null;
-      if (proxy != null
-          && !proxy.address().equals(opening.boltAddress())
-          && !watch(session).heard) {
-        return true;
+      if (proxy != null) {
+        Watch watch = watch(session);
+        watch.succeeded |= proxy.address().equals(opening.boltAddress());
+        stranger |= !watch.heard && !watch.succeeded;
       }
     }
-    return false;
+    return stranger;
   }
 
   private void heard(Peer from, Tick tick, @Nullable Session session) {
