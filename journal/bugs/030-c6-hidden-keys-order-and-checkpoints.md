@@ -9,8 +9,10 @@ which knew no user. `Values.order` now takes an order of vertices, and `Environm
 the cluster's secret, where the key is hidden. Sorts, `min`, `max`, APOC's lists and ties of full-text hits use it. So does `<`, which the
 report had missed. It costs two digests for each comparison of such vertices.
 
-**Still open.** A scan comes in the order of the keys' hashes, which have no secret. Sorting every scan in the proxy would close that, but
-then a `LIMIT` would read a whole label, and any other scan hold one in memory, for every user who lacks `READ` on a key. That was not built.
+A scan came in the order of the keys' hashes, which have no secret. `SortedScan` now sorts it in the proxy by `Visibility.placeInScan`, which
+the five other places that imitate a scan's order use too. Shuffling whole partitions was not enough, since it tells which vertices share one.
+It is costly for such a user: a `LIMIT` reads the whole label, and a read that outgrows its window scans again for each further half window.
+That was not timed.
 
 ## Checkpoints
 
@@ -18,6 +20,15 @@ A vertex that a second label hides today was readable at any checkpoint from bef
 rights out with today's names, and where marks can decide, `ReadFilter` also fetches the vertices' marks at the present version. A vertex or
 a property shows only if it does at both. It costs those users a fetch for each chunk of rows, and nobody else anything.
 
-**Still open.** A vertex that got its label and was then deleted has no row today, so it shows at the earlier checkpoints.
+A vertex that got its label and was then deleted has no row today. So each change of a label leaves a record (K13), which costs every such write one
+more small row. Hiding all deleted vertices would have given wrong answers, and a record at each delete would have needed a read. Labels that
+0.3.0 changed have no records.
 
-**Tests.** `HiddenKeyOrderTest`, and `HiddenDataTest.todaysLabelsHideAtACheckpoint`.
+## Merges
+
+`mergeNodes` refused a vertex that had hidden properties or edges, before it checked any right to write. For properties it now goes by the
+rights alone, so it refuses more. Hidden edges stay on a vertex that stays. For one that goes, the right to delete it is checked first, and then
+the merge tells what `DETACH DELETE` does. That much remains: the other choices are to delete what the user may not, or to refuse every limited
+user every delete.
+
+**Tests.** `HiddenKeyOrderTest`, `HiddenDataTest`, and the generated checkpoints and feeds of `LimitedUserTest`.

@@ -139,7 +139,8 @@ final class QueryStatement implements PreparedStatement {
 
     graph.noteNamed(plan.matchedLabels(), plan.unknownNames());
     Profile profile = isProfiled() ? new Profile() : null;
-    try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {
+    boolean mayWrite = !statement.batches() && (kind() == Kind.WRITE || kind() == Kind.READ_WRITE);
+    try (Execution execution = new Execution(graph, plan.constantCount(), profile, mayWrite)) {
       for (int i = 0; i < plan.parameters().size(); i++) {
         execution.setConstant(i, parameters.get(plan.parameters().get(i)));
       }

@@ -291,7 +291,7 @@ public final class Main implements Callable<Integer> {
   private void drive(Recorder recorder, List<String> addresses, Phase underLoad)
       throws IOException, InterruptedException {
     try (Proxies proxies = new Proxies(addresses, planned, teams, access, recorder);
-        FeedReader reader = feed ? new FeedReader(proxies, recorder) : null) {
+        FeedReader reader = feed ? new FeedReader(proxies, recorder, later != null) : null) {
       Workload workload = new Workload(proxies, recorder, seed, clients);
       workload.start(rate, !noIndexes, planned);
       try {

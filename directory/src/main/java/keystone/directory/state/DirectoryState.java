@@ -362,6 +362,7 @@ public final class DirectoryState {
         }
         reinstate(rebuilt);
       }
+      case HistoryCommand.Release() when has(Level.SECOND) -> history.beginErasure(version);
       default -> {}
     }
     history.apply(change, version, ownerRecord.ownerEpoch());

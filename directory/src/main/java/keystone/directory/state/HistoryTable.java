@@ -23,6 +23,7 @@ public final class HistoryTable {
   private HistoryState.Inheritance inheritance = HistoryState.Inheritance.NONE;
   private HistoryState state = HistoryState.NONE;
   private boolean archiving;
+  private long erasedAt;
 
   public HistoryState state() {
     return state;
@@ -40,6 +41,11 @@ public final class HistoryTable {
         archiving ? archive.frontier() : version,
         inheritance.released() ? inheritance.clusters() : List.of(),
         inheritance.version());
+  }
+
+  /** Comes before the command is applied. */
+  void beginErasure(long version) {
+    erasedAt = version;
   }
 
   void apply(Command.ChangeHistory change, long version, int ownerEpoch) {
@@ -172,7 +178,8 @@ public final class HistoryTable {
   }
 
   private void publish() {
-    state = new HistoryState(List.copyOf(checkpoints), maxKeepSeconds, archive, inheritance);
+    state =
+        new HistoryState(List.copyOf(checkpoints), maxKeepSeconds, archive, inheritance, erasedAt);
     archiving = state.isArchiving();
   }
 
@@ -182,6 +189,7 @@ public final class HistoryTable {
     maxKeepSeconds = saved.maxKeepSeconds();
     archive = saved.archive();
     inheritance = saved.inheritance();
+    erasedAt = saved.erasedAt();
     for (int left = in.readCount(); left > 0; left--) {
       catalogs.put(in.readVarLong(), Catalog.read(in));
     }

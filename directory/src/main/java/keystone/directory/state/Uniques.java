@@ -188,7 +188,7 @@ final class Uniques {
    * Drops every entry that there is, or may have come back, and builds the constraints anew. Each
    * takes two places meanwhile.
    */
-  void rebuildAll(List<Unique> former, boolean mayPassLimit, IntSupplier newIds) {
+  void rebuildAll(List<Unique> former, boolean isSecondLevel, IntSupplier newIds) {
     all.clear();
     Set<Integer> entryLabels = new HashSet<>();
     for (Unique unique : Stream.concat(old.uniques().stream(), former.stream()).toList()) {
@@ -199,8 +199,13 @@ final class Uniques {
     for (Unique unique : old.uniques()) {
       if (!unique.isDropped()
           && !unique.isTentative()
-          && (mayPassLimit || all.size() < Unique.MAX_COUNT)) {
-        all.add(unique.anew(newIds.getAsInt(), freeEntryLabel(), Unique.State.BUILDING));
+          && (isSecondLevel || all.size() < Unique.MAX_COUNT)) {
+        boolean hasHeld = unique.state() != Unique.State.BUILDING;
+        all.add(
+            unique.anew(
+                newIds.getAsInt(),
+                freeEntryLabel(),
+                isSecondLevel && hasHeld ? Unique.State.RESTORING : Unique.State.BUILDING));
       }
     }
   }

@@ -42,7 +42,9 @@ public record Unique(
     /** No entry is added, and users no longer see the constraint. */
     DROPPING,
     /** As BUILDING, for a transaction that has yet to commit. Users do not see it (U8). */
-    TENTATIVE
+    TENTATIVE,
+    /** As BUILDING, for one that held until a rebuild. No write may take a value meanwhile (Q5). */
+    RESTORING
   }
 
   /** One that makes vertices unique. */
@@ -113,6 +115,10 @@ public record Unique(
 
   public boolean isDropped() {
     return state == State.DROPPING;
+  }
+
+  public boolean isRestoring() {
+    return state == State.RESTORING;
   }
 
   public boolean isTentative() {

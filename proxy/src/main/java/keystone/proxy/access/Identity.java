@@ -77,7 +77,6 @@ public record Identity(String user, String team, Credential credential) {
         : equals(other);
   }
 
-  /** Comes before each statement. One that has begun may finish. */
   public void requireUnexpired(Loop loop) {
     if (credential instanceof Impersonation(Identity by)) {
       by.requireUnexpired(loop);

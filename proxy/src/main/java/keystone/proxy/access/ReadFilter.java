@@ -1,9 +1,13 @@
 package keystone.proxy.access;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -19,6 +23,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.proxy.records.LabelChanges;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -185,35 +190,34 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
     return row -> ReadableProperties.inBoth(then.apply(row), today.apply(row));
   }
 
-  /** At a checkpoint, no more shows of a vertex than the labels that it has today allow. */
+  /**
+   * At a checkpoint, no more shows of a vertex than the labels that it has today, or had last,
+   * allow (K13).
+   */
   IntFunction<@Nullable ReadableProperties> readableToday(VertexColumn vertices) {
-    return raw.today() == null
-        ? _ -> ReadableProperties.ALL
-        : readableIn(raw.today(), vertices, ReadableProperties.ALL);
+    EntryTable.Reader today = raw.today();
+    if (today == null) {
+      return _ -> ReadableProperties.ALL;
+    }
+    IntFunction<@Nullable ReadableProperties> present =
+        readableIn(today, vertices, ReadableProperties.ALL);
+    Map<VertexId, PropertyMap> later =
+        LabelChanges.between(
+            raw.storage(), today, decidedByMarks(vertices), graph.decidingMarks(), raw.catalog());
+    Map<VertexId, PropertyMap> last = marksOf(raw.storage(), later.keySet());
+    last.replaceAll((vertex, marks) -> marks.patched(requireNonNull(later.get(vertex))));
+    return row -> {
+      PropertyMap marks = last.get(vertices.get(row));
+      return marks == null
+          ? present.apply(row)
+          : ReadableProperties.inBoth(
+              present.apply(row), graph.ofVertex(vertices.label(row), marks));
+    };
   }
 
   private IntFunction<@Nullable ReadableProperties> readableIn(
       EntryTable.Reader version, VertexColumn vertices, @Nullable ReadableProperties ifAbsent) {
-    Map<VertexId, PropertyMap> marks = new LinkedHashMap<>();
-    for (int row = 0; graph.marks().length > 0 && row < vertices.size(); row++) {
-      if (graph.label(vertices.label(row)).byMarks()) {
-        marks.put(vertices.get(row), PropertyMap.EMPTY);
-      }
-    }
-    if (marks.isEmpty()) {
-      return row -> graph.ofVertex(vertices.label(row), PropertyMap.EMPTY);
-    }
-    VertexColumn asked = VertexColumn.of(marks.keySet().toArray(VertexId[]::new));
-    ReadSpec fetch =
-        new ReadSpec.Fetch(List.of(), new Projection(false, false, graph.marks(), false, false));
-    marks.clear();
-    try (Read read = version.open(fetch, ReadInput.of(asked), Guess.NONE)) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        for (int row = 0; row < rows.groupCount(); row++) {
-          marks.put(asked.get(rows.input(row)), marksIn(rows, row));
-        }
-      }
-    }
+    Map<VertexId, PropertyMap> marks = marksOf(version, decidedByMarks(vertices));
     return row -> {
       PropertyMap own =
           graph.label(vertices.label(row)).byMarks()
@@ -221,6 +225,35 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
               : PropertyMap.EMPTY;
       return own == null ? ifAbsent : graph.ofVertex(vertices.label(row), own);
     };
+  }
+
+  private Set<VertexId> decidedByMarks(VertexColumn vertices) {
+    Set<VertexId> decided = new LinkedHashSet<>();
+    for (int row = 0; graph.marks().length > 0 && row < vertices.size(); row++) {
+      if (graph.label(vertices.label(row)).byMarks()) {
+        decided.add(vertices.get(row));
+      }
+    }
+    return decided;
+  }
+
+  /** Of those that exist. */
+  private Map<VertexId, PropertyMap> marksOf(EntryTable.Reader version, Set<VertexId> vertices) {
+    Map<VertexId, PropertyMap> marks = new HashMap<>();
+    if (vertices.isEmpty()) {
+      return marks;
+    }
+    VertexColumn asked = VertexColumn.of(vertices.toArray(VertexId[]::new));
+    ReadSpec fetch =
+        new ReadSpec.Fetch(List.of(), new Projection(false, false, graph.marks(), false, false));
+    try (Read read = version.open(fetch, ReadInput.of(asked), Guess.NONE)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int row = 0; row < rows.groupCount(); row++) {
+          marks.put(asked.get(rows.input(row)), marksIn(rows, row));
+        }
+      }
+    }
+    return marks;
   }
 
   /** The marks of a row whose last columns are those of {@link VisibleGraph#marks}. */

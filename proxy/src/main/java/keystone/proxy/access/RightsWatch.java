@@ -53,6 +53,7 @@ public final class RightsWatch {
   /** Throws unless the user may still do all that the transaction has done. It may block. */
   public void review() {
     if (signedIn) {
+      identity.requireUnexpired(news.loop);
       awaitNews();
     }
     Catalog latest = news.directory.latestImage().catalog();

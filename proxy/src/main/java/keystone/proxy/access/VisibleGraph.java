@@ -9,10 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.PropertyMap;
+import keystone.model.VertexHash;
+import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
@@ -21,6 +24,7 @@ import keystone.model.catalog.Tokens;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Filter;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.ElementIds;
 import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ final class VisibleGraph implements Visibility {
   private final Catalog catalog;
 
   private final BitSet internalProperties = new BitSet();
+  private final BitSet keysHiddenByMarks = new BitSet();
   private final List<LabelMarks.Mark> decidingMarks;
   private final int[] markTokens;
   private final Set<String> shownAsSecond;
@@ -115,6 +120,26 @@ final class VisibleGraph implements Visibility {
     return markTokens;
   }
 
+  List<LabelMarks.Mark> decidingMarks() {
+    return decidingMarks;
+  }
+
+  @Override
+  public int keysHiddenByMarks() {
+    return keysHiddenByMarks.cardinality();
+  }
+
+  @Override
+  public boolean showsWholeVertex(int label, PropertyMap row) {
+    ReadableProperties readable = ofVertex(label, row);
+    return readable != null && readable.isWholeRow() && readable.key();
+  }
+
+  @Override
+  public boolean showsWholeEdges(int type) {
+    return type(type).alwaysWholeRows();
+  }
+
   @Override
   public boolean hidesAnything() {
     return true;
@@ -138,6 +163,13 @@ final class VisibleGraph implements Visibility {
   @Override
   public boolean showsKey(int label) {
     return label(label).always(Filter.KEY);
+  }
+
+  @Override
+  public long placeInScan(VertexId vertex) {
+    return showsKey(vertex.label())
+        ? vertex.hash()
+        : VertexHash.mix(ElementIds.hashedId(vertex, catalog.idSecret()));
   }
 
   @Override
@@ -204,12 +236,13 @@ final class VisibleGraph implements Visibility {
                     .map(LabelMarks.Mark::label)
                     .toList());
     int key = catalog.keyProperty(label);
-    boolean showsKey =
-        key == Catalog.UNKNOWN
-            || variants.stream()
-                .filter(vertex -> rights.allows(Action.TRAVERSE, vertex, null))
-                .allMatch(
-                    vertex -> rights.allows(Action.READ, vertex, catalog.properties().name(key)));
+    Predicate<Element> hidesKey =
+        vertex ->
+            key != Catalog.UNKNOWN
+                && rights.allows(Action.TRAVERSE, vertex, null)
+                && !rights.allows(Action.READ, vertex, catalog.properties().name(key));
+    boolean showsKey = variants.stream().noneMatch(hidesKey);
+    keysHiddenByMarks.set(label, !showsKey && !hidesKey.test(variants.getFirst()));
     Shown all =
         variants.stream().map(vertex -> workOut(vertex, showsKey)).reduce(Shown.EMPTY, Shown::or);
     return new Shown(

@@ -38,6 +38,7 @@ import keystone.proxy.read.ReadView;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
+import keystone.proxy.records.LabelChanges;
 import keystone.proxy.records.StagedDelete;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
@@ -184,13 +185,15 @@ public final class Attempt implements Graph {
       return changes;
     }
     caller.reviewRights();
-    requireFit(changes, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
     long sizeBytes = writes.sizeBytes();
+    LabelChanges.note(changes, this, services.directory()::latestMillis);
     StagedDelete.cancelFor(changes, this);
     if (key != null) {
       key.markUsed(this, services.directory().latestMillis());
     }
-    return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
+    List<Change> all = writes.sizeBytes() == sizeBytes ? changes : writes.changes();
+    requireFit(all, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
+    return all;
   }
 
   /** What each partition is sent of its changes. */
@@ -369,7 +372,9 @@ public final class Attempt implements Graph {
         ? violation
         : new StaleSnapshot(
             ErrorCode.CONFLICT,
-            "The write breaks the constraint `%s`, which is still being built"
+            (constraint.isRestoring()
+                    ? "The constraint `%s` cannot judge the write until it has been built again, after a rebuild"
+                    : "The write breaks the constraint `%s`, which is still being built")
                 .formatted(constraint.name()));
   }
 

@@ -24,14 +24,16 @@ public record OtherProxies(DirectoryHub hub) {
         .orElse("");
   }
 
-  /** Each one's answer, which fails as unavailable if it does not come soon. */
-  public List<CompletableFuture<byte[]>> askAll(byte[] question) {
+  public List<KnownProxy> all() {
     return hub.latestImage().knownProxies().stream()
         .filter(proxy ->
             proxy.standing() != KnownProxy.Standing.GONE && proxy.session() != hub.sessionId())
-        .map(proxy ->
-            CompletableFuture.completedFuture(proxy)
-                .thenComposeAsync(other -> hub.session().post().ask(other, question), hub.home()))
         .toList();
+  }
+
+  /** The answer fails as unavailable if it does not come soon. */
+  public CompletableFuture<byte[]> ask(KnownProxy proxy, byte[] question) {
+    return CompletableFuture.completedFuture(proxy)
+        .thenComposeAsync(other -> hub.session().post().ask(other, question), hub.home());
   }
 }

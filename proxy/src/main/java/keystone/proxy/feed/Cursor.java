@@ -7,7 +7,9 @@ import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 import keystone.model.value.Seal;
+import keystone.query.graph.Visibility;
 import keystone.runtime.Checked;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.FeedKey;
@@ -23,8 +25,12 @@ import org.jspecify.annotations.Nullable;
  *     again
  * @param rank how many transactions of its version have had events before its own
  * @param seq how many of its transaction's events have been passed
+ * @param naming as {@link #namingBy} when it was given out. A plain cursor has it only if it is
+ *     known
  */
-record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, boolean isSealed) {
+record Cursor(
+    long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, boolean isSealed, int naming) {
+  private static final int ANY_NAMING = 0;
   private static final int PLAIN_FORMAT = 1;
   private static final int FORMAT = 2;
 
@@ -32,14 +38,15 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
   private static final long RANKS = 1_000_000;
 
   /** The text of the cursor at the end of a version. */
-  static String after(long version, ClusterImage cluster) {
+  static String after(long version, ClusterImage cluster, Visibility visibility) {
     return new Cursor(
             cluster.clusterId(),
             cluster.ownerRecord().ownerEpoch(),
             FeedKey.endOf(version),
             0,
             0,
-            false)
+            false,
+            cluster.has(Level.SECOND) ? namingBy(visibility) : ANY_NAMING)
         .text(sealOf(cluster));
   }
 
@@ -60,7 +67,13 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
       }
       if (format == PLAIN_FORMAT) {
         return new Cursor(
-            clusterId, ownerEpoch, FeedKey.read(in), in.readVarInt(), in.readVarLong(), false);
+            clusterId,
+            ownerEpoch,
+            FeedKey.read(in),
+            in.readVarInt(),
+            in.readVarLong(),
+            false,
+            in.remaining() == 0 ? ANY_NAMING : in.readVarInt());
       }
       ByteReader place = readerOf(seal.open(in.readBytes()));
       FeedKey key =
@@ -69,7 +82,8 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
               new TransactionId(place.readLong(), place.readLong()),
               place.readEnum(FeedKey.Kind.values()),
               place.readLong());
-      return new Cursor(clusterId, ownerEpoch, key, place.readInt(), place.readLong(), true);
+      return new Cursor(
+          clusterId, ownerEpoch, key, place.readInt(), place.readLong(), true, place.readInt());
     } catch (IllegalArgumentException | FormatException _) {
       throw unknown();
     }
@@ -93,15 +107,35 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
    */
   Cursor at(FeedKey next) {
     if (next.version() != key.version()) {
-      return new Cursor(clusterId, ownerEpoch, next, 0, 0, isSealed);
+      return new Cursor(clusterId, ownerEpoch, next, 0, 0, isSealed, naming);
     }
     return next.transaction().equals(key.transaction())
-        ? new Cursor(clusterId, ownerEpoch, next, rank, seq, isSealed)
-        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0, isSealed);
+        ? new Cursor(clusterId, ownerEpoch, next, rank, seq, isSealed, naming)
+        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0, isSealed, naming);
   }
 
-  Cursor pastEvent(boolean sealed) {
-    return new Cursor(clusterId, ownerEpoch, key, rank, seq + 1, sealed);
+  Cursor pastEvent(boolean sealed, Visibility visibility) {
+    requireSameNaming(visibility);
+    return new Cursor(
+        clusterId,
+        ownerEpoch,
+        key,
+        rank,
+        seq + 1,
+        sealed,
+        sealed ? namingBy(visibility) : ANY_NAMING);
+  }
+
+  /** One vertex's second label can change the ids of all vertices of its first (D12). */
+  void requireSameNaming(Visibility visibility) {
+    if (naming != ANY_NAMING && naming < namingBy(visibility)) {
+      throw refusal(
+          "is from before a second label hid a label's key from this user, which changed those vertices' ids");
+    }
+  }
+
+  private static int namingBy(Visibility visibility) {
+    return visibility.hidesAnything() ? 1 + visibility.keysHiddenByMarks() : ANY_NAMING;
   }
 
   long txId() {
@@ -119,6 +153,9 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
       key.write(out);
       out.writeVarInt(rank);
       out.writeVarLong(seq);
+      if (naming != ANY_NAMING) {
+        out.writeVarInt(naming);
+      }
     }
     ByteWriter frame = new ByteWriter();
     Checked.write(out.toArray(), frame);
@@ -134,6 +171,7 @@ record Cursor(long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, b
     out.writeLong(key.order());
     out.writeInt(rank);
     out.writeLong(seq);
+    out.writeInt(naming);
     return out.toArray();
   }
 

@@ -1,13 +1,16 @@
 package keystone.proxy.feed;
 
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.NodeAgent;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.Visibility;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
 
@@ -17,6 +20,7 @@ import keystone.wire.history.HistoryState;
  * @param version the one that the transaction reads
  * @param checkpoint is run between steps of work. It may wait, or throw
  * @param charge takes bytes from the transaction's memory, or gives them back if they are negative
+ * @param visibility gives what the user may see now, by a catalog's tokens
  */
 public record FeedAccess(
     DirectoryAccess directory,
@@ -24,18 +28,24 @@ public record FeedAccess(
     Lifeline lifeline,
     long version,
     Runnable checkpoint,
-    LongConsumer charge) {
+    LongConsumer charge,
+    long memoryLimitBytes,
+    Function<Catalog, Visibility> visibility) {
   public String current() {
     if (version < requireOn().since()) {
       throw new KeystoneException(
           ErrorCode.FEED_OFF,
           "The change feed was turned on after the version that this transaction reads");
     }
-    return Cursor.after(version, directory.latestImage());
+    return Cursor.after(version, directory.latestImage(), sight());
   }
 
   public String earliest() {
-    return Cursor.after(earliestIn(look()), directory.latestImage());
+    return Cursor.after(earliestIn(look()), directory.latestImage(), sight());
+  }
+
+  Visibility sight() {
+    return visibility.apply(directory.latestCatalog());
   }
 
   /** A new cluster decides whether it keeps history once it has chosen its bucket. */

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -20,7 +19,6 @@ import keystone.model.io.ByteReader;
 import keystone.model.value.Seal;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeFeed;
-import keystone.query.graph.Visibility;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.CommitSchema;
 import keystone.wire.history.FeedKey;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins a shard's records into events, and gives each its cursor. */
 public final class FeedEvents {
   private final FeedAccess access;
-  private final Function<Catalog, Visibility> visibility;
+
   private final Predicate<Author> showsMetadataOf;
   private final FeedRecords records;
   private final Map<FeedKey, FeedRecord.End> ends = new HashMap<>();
@@ -41,13 +39,10 @@ public final class FeedEvents {
   private Map<String, @Nullable Object> metadata = Map.of();
 
   private FeedEvents(
-      FeedAccess access,
-      Function<Catalog, Visibility> visibility,
-      Predicate<Author> showsMetadataOf,
-      String from,
-      ChangeFeed.Shard shard) {
+      FeedAccess access, Predicate<Author> showsMetadataOf, String from, ChangeFeed.Shard shard) {
+
     this.access = access;
-    this.visibility = visibility;
+
     this.showsMetadataOf = showsMetadataOf;
     ClusterImage cluster = access.directory().latestImage();
     int partitions = cluster.partitionCount();
@@ -58,6 +53,7 @@ public final class FeedEvents {
     }
     seal = Cursor.sealOf(cluster);
     cursor = Cursor.parse(from, cluster, seal);
+    cursor.requireSameNaming(access.sight());
     records =
         new FeedRecords(
             access,
@@ -69,16 +65,12 @@ public final class FeedEvents {
   /**
    * As {@link ChangeFeed#after}.
    *
-   * @param visibility gives what the user may see now, by a catalog's tokens
    * @param showsMetadataOf passes the users whose transactions' metadata it may see
    */
   public static Stream<ChangeEvent> after(
-      String from,
-      ChangeFeed.Shard shard,
-      FeedAccess access,
-      Function<Catalog, Visibility> visibility,
-      Predicate<Author> showsMetadataOf) {
-    FeedEvents events = new FeedEvents(access, visibility, showsMetadataOf, from, shard);
+      String from, ChangeFeed.Shard shard, FeedAccess access, Predicate<Author> showsMetadataOf) {
+
+    FeedEvents events = new FeedEvents(access, showsMetadataOf, from, shard);
     return Stream.iterate(events.next(), Optional::isPresent, _ -> events.next())
         .map(Optional::orElseThrow)
         .onClose(events.records::close);
@@ -92,7 +84,7 @@ public final class FeedEvents {
         cursor = cursor.at(record.key());
       }
       if (subject != null) {
-        cursor = cursor.at(record.key()).pastEvent(!records.isOfFirstLevel());
+        cursor = cursor.at(record.key()).pastEvent(!records.isOfFirstLevel(), access.sight());
         TransactionId id = record.key().transaction();
         return Optional.of(
             new ChangeEvent(
@@ -158,6 +150,8 @@ public final class FeedEvents {
   private Subjects subjects() {
     Catalog catalog = access.directory().latestCatalog();
     return new Subjects(
-        catalog, visibility.apply(catalog), schema == null ? CommitSchema.of(catalog) : schema);
+        catalog,
+        access.visibility().apply(catalog),
+        schema == null ? CommitSchema.of(catalog) : schema);
   }
 }

@@ -2,7 +2,6 @@ package keystone.proxy.feed;
 
 import java.util.function.LongConsumer;
 import keystone.proxy.admission.MemoryBudget;
-import keystone.proxy.admission.TransactionMeter;
 import keystone.wire.history.FeedRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +21,11 @@ final class FeedMemory implements AutoCloseable {
   private long chargedBytes;
 
   FeedMemory(FeedAccess access) {
-    MemoryBudget budget = access.links().memory();
+
     charge = access.charge();
-    excess = budget.open();
-    long limitBytes =
-        access.lifeline().meter() instanceof TransactionMeter meter
-            ? Math.min(budget.limitBytes(), meter.account().memoryQuotaBytes())
-            : budget.limitBytes();
-    windowBytes = Math.clamp(limitBytes / WINDOWS_A_QUOTA, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    excess = access.links().memory().open();
+    windowBytes =
+        Math.clamp(access.memoryLimitBytes() / WINDOWS_A_QUOTA, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
   }
 
   long windowBytes() {

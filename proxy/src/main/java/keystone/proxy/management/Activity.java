@@ -7,10 +7,17 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
@@ -22,6 +29,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.OpenTransaction;
 import keystone.query.graph.StatementCost;
 import keystone.runtime.Loop;
+import keystone.wire.directory.KnownProxy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Activity {
   /**
-   * Answers share the directory's connections with ticks, so each has only the costliest that fit.
+   * Answers share the directory's connections with ticks, so each has only what fits: the costliest
+   * statements, or a page of transactions.
    */
   private static final int MAX_ANSWER_BYTES = 256 << 10;
 
@@ -41,7 +50,21 @@ public final class Activity {
   private static final String COSTS = "costs";
 
   /** The rows of the proxies that answered, and the failure of any that did not. */
-  private record Answers(List<List<?>> rows, @Nullable KeystoneException silence) {}
+  private record Answers(
+      Map<KnownProxy, List<List<?>>> byProxy,
+      Set<KnownProxy> cutShort,
+      @Nullable KeystoneException silence) {
+    Stream<List<?>> rows() {
+      return byProxy.values().stream().flatMap(List::stream);
+    }
+
+    Answers requireWhole() {
+      if (silence != null) {
+        throw silence;
+      }
+      return this;
+    }
+  }
 
   private final Roster roster = new Roster();
   private final StatementCosts costs = new StatementCosts();
@@ -66,9 +89,35 @@ public final class Activity {
   }
 
   List<OpenTransaction> transactions(UserSet users, Lifeline lifeline) {
-    Answers answers = askAll(List.of(TRANSACTIONS, users.others(), users.exceptions()), lifeline);
-    return Stream.concat(ownTransactions(users), answers.rows.stream().map(OpenTransaction::of))
-        .toList();
+    Map<String, OpenTransaction> found = new LinkedHashMap<>();
+    ownTransactions(users).forEach(open -> found.put(open.id(), open));
+    Map<KnownProxy, String> cursors = new LinkedHashMap<>();
+    others.all().forEach(proxy -> cursors.put(proxy, ""));
+    while (!cursors.isEmpty()) {
+      Answers answers =
+          ask(
+                  cursors.keySet(),
+                  proxy ->
+                      List.of(
+                          TRANSACTIONS,
+                          users.others(),
+                          users.exceptions(),
+                          requireNonNull(cursors.get(proxy))),
+                  lifeline)
+              .requireWhole();
+      cursors.clear();
+      answers.byProxy.forEach((proxy, page) ->
+          page.stream()
+              .map(OpenTransaction::of)
+              .forEach(open -> {
+                // Release 0.3.0 knows no pages, and repeats its rows.
+                if (found.putIfAbsent(open.id(), open) == null
+                    && answers.cutShort.contains(proxy)) {
+                  cursors.put(proxy, open.id());
+                }
+              }));
+    }
+    return List.copyOf(found.values());
   }
 
   /** Returns whether one of these users had such a transaction, and throws if that is not known. */
@@ -77,22 +126,28 @@ public final class Activity {
       return true;
     }
     Answers answers =
-        askAll(
-            List.of(TERMINATE, users.others(), users.exceptions(), Strings.cut(id, MAX_FIELD_SIZE)),
+        ask(
+            others.all(),
+            _ ->
+                List.of(
+                    TERMINATE, users.others(), users.exceptions(), Strings.cut(id, MAX_FIELD_SIZE)),
             lifeline);
-    if (answers.rows.isEmpty() && answers.silence != null) {
-      throw answers.silence;
+    boolean found = answers.rows().findAny().isPresent();
+    if (!found) {
+      answers.requireWhole();
     }
-    return !answers.rows.isEmpty();
+    return found;
   }
 
   /** One team's, or with null all, the costliest first. */
   List<StatementCost> costsOf(@Nullable String team, Lifeline lifeline) {
-    Answers answers = askAll(Arrays.<@Nullable Object>asList(COSTS, team), lifeline);
+    Answers answers =
+        ask(others.all(), _ -> Arrays.<@Nullable Object>asList(COSTS, team), lifeline)
+            .requireWhole();
     return StatementCost.sum(
         Stream.concat(
             costs.list(team, lifeline.loop().epochMillis()).stream(),
-            answers.rows.stream().map(StatementCost::of)));
+            answers.rows().map(StatementCost::of)));
   }
 
   private Stream<OpenTransaction> ownTransactions(UserSet users) {
@@ -100,12 +155,13 @@ public final class Activity {
   }
 
   /** One question at a time, so that many clients cannot flood the directory's leader. */
-  private Answers askAll(List<?> question, Lifeline lifeline) {
+  private Answers ask(
+      Collection<KnownProxy> proxies, Function<KnownProxy, List<?>> question, Lifeline lifeline) {
     CompletableFuture<Boolean> own = new CompletableFuture<>();
     CompletableFuture<Boolean> earlier = lastTurn.getAndSet(own);
     try {
       await(earlier, lifeline);
-      return askNow(question, lifeline);
+      return askNow(proxies, question, lifeline);
     } finally {
       var _ = earlier.thenRunAsync(() -> own.complete(true), home);
     }
@@ -116,18 +172,30 @@ public final class Activity {
     lifeline.await(result::isDone);
   }
 
-  private Answers askNow(List<?> question, Lifeline lifeline) {
-    List<List<?>> rows = new ArrayList<>();
+  private Answers askNow(
+      Collection<KnownProxy> proxies, Function<KnownProxy, List<?>> question, Lifeline lifeline) {
+    Map<KnownProxy, CompletableFuture<byte[]>> asked = new HashMap<>();
+    proxies.forEach(
+        proxy -> asked.put(proxy, others.ask(proxy, encode(Stream.of(question.apply(proxy))))));
+    Map<KnownProxy, List<List<?>>> rows = new LinkedHashMap<>();
+    Set<KnownProxy> cutShort = new HashSet<>();
     KeystoneException silence = null;
-    for (CompletableFuture<byte[]> answer : others.askAll(encode(Stream.of(question)))) {
+    for (KnownProxy proxy : proxies) {
+      CompletableFuture<byte[]> answer = requireNonNull(asked.get(proxy));
       await(answer, lifeline);
       if (answer.isCompletedExceptionally()) {
-        silence = (KeystoneException) answer.exceptionNow();
+        silence =
+            others.all().stream().anyMatch(live -> live.session() == proxy.session())
+                ? (KeystoneException) answer.exceptionNow()
+                : silence;
       } else {
-        rows.addAll(decode(answer.resultNow()));
+        rows.put(proxy, decode(answer.resultNow()));
+        if (answer.resultNow().length >= MAX_ANSWER_BYTES) {
+          cutShort.add(proxy);
+        }
       }
     }
-    return new Answers(rows, silence);
+    return new Answers(rows, cutShort, silence);
   }
 
   private byte[] answer(byte[] asked) {
@@ -144,9 +212,11 @@ public final class Activity {
               ? Stream.of(List.of())
               : Stream.empty());
     }
+    String after = question.size() > 3 ? (String) question.get(3) : "";
     return encode(
         ownTransactions(users)
-            .sorted(Comparator.comparingLong(OpenTransaction::cpuNanos).reversed())
+            .filter(open -> open.id().compareTo(after) > 0)
+            .sorted(Comparator.comparing(OpenTransaction::id))
             .map(open -> open.values(MAX_FIELD_SIZE)));
   }
 

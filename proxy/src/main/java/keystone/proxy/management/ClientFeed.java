@@ -58,8 +58,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
       meter.stop();
       meter.excuseStep();
     }
-    return FeedEvents.after(
-        cursor, shard, access(), client.caller().clearance()::visibility, authorsShown());
+    return FeedEvents.after(cursor, shard, access(), authorsShown());
   }
 
   /** Each is judged by its name of today. One who was dropped is not whoever has the name now. */
@@ -90,6 +89,8 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
         client.caller().lifeline(),
         attempt.snapshot().version(),
         attempt::checkpoint,
-        attempt::charge);
+        attempt::charge,
+        attempt.memoryLimitBytes(),
+        client.caller().clearance()::visibility);
   }
 }

@@ -59,7 +59,9 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     return services.graphs()
     .new Own(
         caller.identity().idIn(services.directory().latestCatalog()),
-        rights().sight(),
+        // Its ids change when a second label first hides a key.
+        List.of(rights().sight(), attempt.visibility().keysHiddenByMarks()),
+        attempt.snapshot().version(),
         attempt::holdBeyondEnd);
   }
 

@@ -3,25 +3,17 @@ package keystone.proxy.records;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.CatalogLock;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Comparison;
-import keystone.model.read.Filter;
-import keystone.model.read.Limit;
-import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
-import keystone.model.read.Rows;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
-import keystone.runtime.Fiber;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +32,6 @@ public final class IdempotencyKey {
 
   private static final int MAX_LENGTH = 256;
   private static final int CREATED_AT = 0;
-  private static final int EXPIRY_BATCH = 4096;
 
   private final String text;
   private final VertexId record;
@@ -85,30 +76,10 @@ public final class IdempotencyKey {
 
   /** Deletes the keys that have been kept long enough. */
   public static void expireAll(Transactor transactor) {
-    BatchSize batch = new BatchSize(EXPIRY_BATCH);
-    while (batch.transact(
+    Records.expireAll(
         transactor,
-        CatalogLock.NO_TICKET,
-        (graph, most) -> expireSome(graph, most, transactor.earliestMillis()))) {
-      Fiber.giveWay();
-    }
-  }
-
-  /** Says whether there were any. */
-  private static boolean expireSome(Graph graph, int most, long nowMillis) {
-    long cutoffMillis = nowMillis - KEPT_MILLIS;
-    ReadSpec expired =
-        new ReadSpec.Scan(
-            Records.IDEMPOTENCY_KEY,
-            List.of(new Filter(CREATED_AT, Comparison.LESS, cutoffMillis)),
-            new Limit(most, Limit.ANY_ORDER, false),
-            new Projection(true, false, new int[0], false, false));
-    try (Read read = graph.open(expired, ReadInput.NONE)) {
-      Rows rows = read.next();
-      for (int row = 0; rows != null && row < Math.min(most, rows.size()); row++) {
-        graph.writes().deleteVertex(rows.vertices().get(row));
-      }
-      return rows != null;
-    }
+        Records.IDEMPOTENCY_KEY,
+        CREATED_AT,
+        () -> transactor.earliestMillis() - KEPT_MILLIS);
   }
 }

@@ -1,22 +1,36 @@
 package keystone.proxy.records;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.column.VertexColumn;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
+import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.runtime.Fiber;
 import org.jspecify.annotations.Nullable;
 
-/** The labels of the system's records, which are part of the stored format, and how to read one. */
+/** The labels of the system's records, which are part of the stored format, and what they share. */
 final class Records {
   static final int IDEMPOTENCY_KEY = Catalog.FIRST_INTERNAL_LABEL;
   static final int STAGED_DELETES = Catalog.FIRST_INTERNAL_LABEL + 1;
+  static final int LABEL_CHANGE = Catalog.FIRST_INTERNAL_LABEL + 2;
+
+  private static final int EXPIRY_BATCH = 4096;
 
   private static final ReadSpec WHOLE_ROW =
       new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
@@ -28,6 +42,54 @@ final class Records {
     try (Read read = graph.open(WHOLE_ROW, ReadInput.of(VertexColumn.of(vertex)))) {
       Rows rows = read.next();
       return rows == null ? null : rows.wholeRows().getFirst();
+    }
+  }
+
+  /** Those that exist. */
+  static Map<VertexId, PropertyMap> fetchAll(
+      EntryTable.Reader reader, Collection<VertexId> records) {
+    Map<VertexId, PropertyMap> found = new LinkedHashMap<>();
+    VertexColumn asked = VertexColumn.of(records.toArray(VertexId[]::new));
+    try (Read read =
+        records.isEmpty()
+            ? Read.of(null)
+            : reader.open(WHOLE_ROW, ReadInput.of(asked), Guess.NONE)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int row = 0; row < rows.groupCount(); row++) {
+          found.put(asked.get(rows.input(row)), rows.wholeRows().get(row));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Deletes the records of a label whose time, in a property, is before the cutoff. */
+  static void expireAll(Transactor transactor, int label, int property, LongSupplier cutoffMillis) {
+    BatchSize batch = new BatchSize(EXPIRY_BATCH);
+    while (batch.transact(
+        transactor,
+        CatalogLock.NO_TICKET,
+        (graph, most) ->
+            deleteSome(
+                graph,
+                label,
+                new Filter(property, Comparison.LESS, cutoffMillis.getAsLong()),
+                most))) {
+      Fiber.giveWay();
+    }
+  }
+
+  /** Says whether there were any. */
+  private static boolean deleteSome(Graph graph, int label, Filter filter, int most) {
+    ReadSpec scan =
+        new ReadSpec.Scan(
+            label, List.of(filter), new Limit(most, Limit.ANY_ORDER, false), Projection.VERTICES);
+    try (Read read = graph.open(scan, ReadInput.NONE)) {
+      Rows rows = read.next();
+      for (int row = 0; rows != null && row < Math.min(most, rows.size()); row++) {
+        graph.writes().deleteVertex(rows.vertices().get(row));
+      }
+      return rows != null;
     }
   }
 }

@@ -93,8 +93,9 @@ public final class UniqueBuilds {
 
   /** Works on a constraint until it is ready. */
   void join(int id) {
+    Unique joined = administration.latestCatalog().unique(id);
     try {
-      build(id, Unique.State.BUILDING);
+      build(id, joined != null && joined.isRestoring() ? joined.state() : Unique.State.BUILDING);
     } catch (KeystoneException e) {
       throw e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED
           ? e

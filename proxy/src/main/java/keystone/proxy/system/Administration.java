@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.directory.client.FailedJobs;
+import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -47,6 +48,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.history.HistoryState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +117,10 @@ public final class Administration implements Transactor, AutoCloseable {
   /** The catalog, with every change that was acknowledged before this call. */
   public Catalog catalog() {
     return atNewVersion(Snapshot::catalog);
+  }
+
+  public HistoryState history() {
+    return directory.askHistory(HistoryClient::look, lifeline).state();
   }
 
   public long clusterId() {

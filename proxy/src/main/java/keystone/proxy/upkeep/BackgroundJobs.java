@@ -8,6 +8,7 @@ import keystone.proxy.outliers.FilterSharing;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.records.Janitor;
+import keystone.proxy.records.LabelChanges;
 import keystone.proxy.schema.InheritedSchema;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.proxy.system.Administration;
@@ -37,6 +38,8 @@ public record BackgroundJobs(
     loop.execute(() -> {
       spawn(own -> new Janitor(loop, own).resumeDeletes());
       spawn(own -> new Janitor(loop, own).expireKeys());
+      spawn(this::expireLabelChanges);
+      spawn(this::eraseGraphs);
       spawn(own ->
           new Janitor(loop, own)
               .repeat(
@@ -54,6 +57,26 @@ public record BackgroundJobs(
         new OutlierUpkeep(loop, outliers, new BackgroundGraph(own), sharing, memory);
     new Janitor(loop, own)
         .repeat("The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review);
+  }
+
+  private void expireLabelChanges(Administration own) {
+    new Janitor(loop, own)
+        .repeat(
+            "The expiry of changes of labels",
+            Janitor.EXPIRY_PERIOD_NANOS,
+            () -> LabelChanges.expireAll(own, own::history));
+  }
+
+  private void eraseGraphs(Administration own) {
+    new Janitor(loop, own)
+        .repeat(
+            "The erasure of projected graphs",
+            OutlierUpkeep.PERIOD_NANOS,
+            () -> {
+              if (graphs.holdsAny()) {
+                graphs.dropFromBefore(own.history().erasedAt());
+              }
+            });
   }
 
   private void refreshLocators(Administration own) {

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one run of one statement. Only that statement's fiber touches it. */
 public final class Execution implements Environment, AutoCloseable {
+  private static final long MAX_SCAN_WINDOW_BYTES = 32 << 20;
+
   private static final int ROWS_BETWEEN_CHECKPOINTS = 128;
 
   /** Tasks side by side all hold their memory at once, so they are kept few and small. */
@@ -42,6 +44,7 @@ public final class Execution implements Environment, AutoCloseable {
   private final Work work = new Work();
   private Map<Counter, Long> committed = Map.of();
   private Graph graph;
+  private boolean mayWrite;
   private Constants constants;
   private @Nullable Catalog ofBatches;
   private @Nullable Entities entities;
@@ -52,7 +55,8 @@ public final class Execution implements Environment, AutoCloseable {
   private BiPredicate<VertexId, Long> isSuccessor = (_, _) -> false;
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
-  public Execution(Graph graph, int constantCount, @Nullable Profile profile) {
+  public Execution(Graph graph, int constantCount, @Nullable Profile profile, boolean mayWrite) {
+    this.mayWrite = mayWrite;
     this.first = graph;
     this.graph = graph;
     this.constants = new Constants(constantCount);
@@ -83,7 +87,18 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** As {@link #open(ReadSpec, ReadInput)}, with another guess than that vertices are found. */
   public Read open(ReadSpec spec, ReadInput input, Guess likely) {
+    if (spec.isScan() && SortedScan.isNeededFor(spec, graph.visibility())) {
+      // A second pass would see what the statement has written since the first.
+      long windowBytes =
+          mayWrite ? Long.MAX_VALUE : Math.min(MAX_SCAN_WINDOW_BYTES, graph.memoryLimitBytes() / 8);
+      return new SortedScan(this, spec, this::openUnsorted, windowBytes);
+    }
     return open(graph::open, spec, input, likely);
+  }
+
+  /** Starts a scan whose order cannot show in any answer. */
+  public Read openUnsorted(ReadSpec scan) {
+    return open(graph::open, scan, ReadInput.NONE, Guess.NONE);
   }
 
   private Read open(EntryTable.Reader reader, ReadSpec spec, ReadInput input, Guess likely) {
@@ -302,6 +317,8 @@ public final class Execution implements Environment, AutoCloseable {
     Graph ownGraph = graph;
     Entities ownEntities = entities;
     Mutations ownMutations = mutations;
+    boolean ownMayWrite = mayWrite;
+    mayWrite = true;
     graph = other;
     entities = null;
     mutations = null;
@@ -314,6 +331,7 @@ public final class Execution implements Environment, AutoCloseable {
     } finally {
       ofBatches = other.catalog();
       graph = ownGraph;
+      mayWrite = ownMayWrite;
       entities = ownEntities;
       mutations = ownMutations;
       memory.writeOffDownTo(heldBytes);

@@ -159,7 +159,10 @@ public final class UniqueValues {
     inBatches(
         taken,
         some -> {
-          Claim refused = entries.take(some);
+          // Without all entries, a duplicate would get in, and end a constraint that has held.
+          Claim refused =
+              some.stream().filter(claim -> claim.unique().isRestoring()).findAny().orElse(null);
+          refused = refused != null ? refused : entries.take(some);
           if (refused != null) {
             throw execution.graph().refusalBy(refused.unique(), duplicate(refused));
           }

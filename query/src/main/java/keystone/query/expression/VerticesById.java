@@ -11,7 +11,6 @@ import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.ElementIds;
@@ -85,7 +84,7 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
 
   private void scanFor(Map<Long, @Nullable VertexId> hashed, Execution execution) {
     ReadSpec scan = new ReadSpec.Scan(label, List.of(), Limit.NONE, VERTICES);
-    try (Read read = execution.open(scan, ReadInput.NONE)) {
+    try (Read read = execution.openUnsorted(scan)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int row = 0; row < rows.size(); row++) {
           VertexId vertex = rows.vertices().get(row);

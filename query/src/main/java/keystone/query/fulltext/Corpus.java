@@ -23,6 +23,7 @@ import keystone.model.value.EdgeValue;
 import keystone.query.execution.Execution;
 import keystone.query.graph.LabelScan;
 import keystone.query.graph.Read;
+import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,10 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
     }
 
     /** How far through the stable order it is, from 0 to 1. */
-    double position() {
-      long hash = (element instanceof EdgeValue edge ? edge.start() : (VertexId) element).hash();
+    double position(Visibility visibility) {
+      long hash =
+          visibility.placeInScan(
+              element instanceof EdgeValue edge ? edge.start() : (VertexId) element);
       return ((hash >>> 1) + 1.0) / 0x1p63;
     }
   }
@@ -101,7 +104,9 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
                 }
               });
       if (found.size() > SAMPLE_SIZE) {
-        return new Sample(found.subList(0, SAMPLE_SIZE), found.getLast().position());
+        return new Sample(
+            found.subList(0, SAMPLE_SIZE),
+            found.getLast().position(execution.graph().visibility()));
       }
       if (given < asked) {
         return new Sample(found, 1);

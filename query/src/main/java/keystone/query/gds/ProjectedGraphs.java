@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -32,7 +33,12 @@ public final class ProjectedGraphs {
   private final LinkedHashMap<Long, List<Object>> dropsByToken = new LinkedHashMap<>();
 
   private record Held(
-      ProjectedGraph graph, Object rights, long token, Runnable release, AtomicInteger idleSweeps) {
+      ProjectedGraph graph,
+      Object rights,
+      long version,
+      long token,
+      Runnable release,
+      AtomicInteger idleSweeps) {
     boolean isForgotten() {
       return idleSweeps.get() > MOST_IDLE_SWEEPS;
     }
@@ -50,8 +56,23 @@ public final class ProjectedGraphs {
   public synchronized void sweep() {
     for (SortedMap<String, Held> graphs : byUser.values()) {
       graphs.values().forEach(held -> held.idleSweeps.incrementAndGet());
-      graphs.values().stream().filter(Held::isForgotten).forEach(held -> held.release.run());
-      graphs.values().removeIf(Held::isForgotten);
+    }
+    dropIf(Held::isForgotten);
+  }
+
+  public synchronized boolean holdsAny() {
+    return byUser.values().stream().anyMatch(graphs -> !graphs.isEmpty());
+  }
+
+  /** Frees those that were read before a version, since they may hold keys that it erases. */
+  public synchronized void dropFromBefore(long version) {
+    dropIf(held -> held.version < version);
+  }
+
+  private void dropIf(Predicate<Held> goes) {
+    for (SortedMap<String, Held> graphs : byUser.values()) {
+      graphs.values().stream().filter(goes).forEach(held -> held.release.run());
+      graphs.values().removeIf(goes);
     }
     byUser.values().removeIf(Map::isEmpty);
   }
@@ -60,10 +81,14 @@ public final class ProjectedGraphs {
   public final class Own {
     private final String user;
     private final Object rights;
+    private final long version;
     private final Budget budget;
 
-    /** The rights are equal as long as the user may see the same. */
-    public Own(String user, Object rights, Budget budget) {
+    /**
+     * The rights are equal as long as the user may see the same. The version is the one being read.
+     */
+    public Own(String user, Object rights, long version, Budget budget) {
+      this.version = version;
       this.user = user;
       this.rights = rights;
       this.budget = budget;
@@ -84,7 +109,13 @@ public final class ProjectedGraphs {
         Stream.ofNullable(graphs.remove(name)).forEach(held -> held.release.run());
         graphs.put(
             name,
-            new Held(graph, rights, token, budget.take(graph.sizeBytes()), new AtomicInteger()));
+            new Held(
+                graph,
+                rights,
+                version,
+                token,
+                budget.take(graph.sizeBytes()),
+                new AtomicInteger()));
         return graph;
       });
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import keystone.cypher.ast.Clause;
 import keystone.model.VertexId;
@@ -132,11 +131,10 @@ final class PageOrder {
 
   /** Signed, but in the order of the unsigned hash. */
   private static Evaluator hashOf(Evaluator vertex) {
-    return numberOf(vertex, id -> id.hash() + Long.MIN_VALUE);
-  }
-
-  private static Evaluator numberOf(Evaluator vertex, ToLongFunction<VertexId> number) {
     return Call.pure(
-        List.of(vertex), (v, _) -> number.applyAsLong((VertexId) requireNonNull(v[0])));
+        List.of(vertex),
+        (v, execution) ->
+            execution.graph().visibility().placeInScan((VertexId) requireNonNull(v[0]))
+                + Long.MIN_VALUE);
   }
 }

@@ -1,11 +1,13 @@
 package keystone.query.procedure;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.VertexColumn;
@@ -38,25 +40,30 @@ final class Adjacency {
 
   private final Execution execution;
   private final Map<VertexId, NavigableMap<Long, EdgeValue>> byVertex = new HashMap<>();
+  private final Set<VertexId> withHiddenEdges = new HashSet<>();
 
-  /**
-   * Refuses vertices of which the user cannot see every edge whole, since those could not be moved.
-   */
   Adjacency(Execution execution, List<VertexId> vertices) {
     this.execution = execution;
     if (vertices.isEmpty()) {
       return;
     }
     VertexColumn input = VertexColumn.of(vertices.toArray(VertexId[]::new));
-    long seen = read(execution.open(ALL_EDGES, ReadInput.of(input)), input, this::add);
-    if (execution.graph().visibility().hidesAnything()
-        && seen
-            < read(
-                execution.openUnfiltered(ALL_EDGES, ReadInput.of(input), Guess.NONE),
-                input,
-                _ -> {})) {
-      throw VertexMerge.partlyHidden();
+    read(execution.open(ALL_EDGES, ReadInput.of(input)), input, (_, edge) -> add(edge));
+    if (execution.graph().visibility().hidesAnything()) {
+      read(
+          execution.openUnfiltered(ALL_EDGES, ReadInput.of(input), Guess.NONE),
+          input,
+          (vertex, edge) -> {
+            if (!edgesAt(vertex).containsKey(edge.id())) {
+              withHiddenEdges.add(vertex);
+            }
+          });
     }
+  }
+
+  /** Only a user who may delete the vertex may learn this. */
+  boolean hasHidden(VertexId vertex) {
+    return withHiddenEdges.contains(vertex);
   }
 
   /** In the order of their ids. */
@@ -79,22 +86,18 @@ final class Adjacency {
     execution.checkpoint();
   }
 
-  /** Returns how many halves and properties it has met. */
-  private long read(Read read, VertexColumn input, Consumer<EdgeValue> visitor) {
-    long count = 0;
+  private void read(Read read, VertexColumn input, BiConsumer<VertexId, EdgeValue> visitor) {
     try (read) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int group = 0; group < rows.groupCount(); group++) {
           for (int row = rows.start(group); row < rows.end(group); row++) {
-            EdgeValue edge = rows.edge(input.get(rows.input(group)), group, row);
-            count += 1 + edge.properties().size();
-            visitor.accept(edge);
+            VertexId vertex = input.get(rows.input(group));
+            visitor.accept(vertex, rows.edge(vertex, group, row));
           }
         }
         execution.checkpoint();
       }
     }
-    return count;
   }
 
   private void add(EdgeValue edge) {

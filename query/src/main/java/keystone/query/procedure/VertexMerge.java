@@ -24,6 +24,7 @@ import keystone.query.execution.Entities;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Mutations;
 import keystone.query.execution.Replacements;
+import keystone.query.graph.Visibility;
 import keystone.query.write.Creation;
 import org.jspecify.annotations.Nullable;
 
@@ -73,10 +74,8 @@ final class VertexMerge {
     this.first = group.getFirst();
   }
 
-  static KeystoneException partlyHidden() {
-    return new KeystoneException(
-        ErrorCode.FORBIDDEN,
-        "This user may not merge nodes whose properties or relationships are partly hidden from it");
+  private static KeystoneException forbidden(String which) {
+    return new KeystoneException(ErrorCode.FORBIDDEN, "This user may not merge nodes " + which);
   }
 
   private static List<List<List<?>>> mergeAll(List<Call> calls) {
@@ -136,22 +135,24 @@ final class VertexMerge {
     entities.load(List.copyOf(group));
     for (VertexId vertex : group) {
       PropertyMap row = entities.row(entities.identified(vertex));
-      if (row.size() < row.unredacted().size()
-          || (execution.catalog().key(vertex.label()) != null
-              && !execution.showsKey(vertex.label()))) {
-        throw partlyHidden();
+      // It goes by the rights alone, so that a refusal tells nothing of the values.
+      Visibility visibility = execution.graph().visibility();
+      if (!visibility.showsWholeVertex(vertex.label(), row.unredacted())
+          || !edges.of(vertex).stream().allMatch(edge -> visibility.showsWholeEdges(edge.type()))) {
+        throw forbidden("unless it may read every property of them and of their relationships");
       }
       labels.addAll(entities.labels(vertex));
       ofVertices.add(entities.properties(vertex));
     }
     Map<String, Object> properties = ofVertices.properties();
     VertexId merged = identityOf(labels, properties);
+    boolean stays = merged.equals(first);
+    group.stream().skip(stays ? 1 : 0).forEach(this::requireDeletable);
     if (!group.contains(merged)) {
       // First, so that only one who may create the vertex learns whether its key is taken.
       execution.graph().writeGuard().creating(merged, PropertyMap.EMPTY);
       Creation.requireFreeKey(execution, merged);
     }
-    boolean stays = merged.equals(first);
     List<NewEdge> toCreate = new ArrayList<>();
     placeEdges(merged).forEach((place, parallel) -> mergeEdges(place, parallel, stays, toCreate));
     for (VertexId other : group.stream().skip(1).toList()) {
@@ -170,6 +171,14 @@ final class VertexMerge {
       if (edge.inPlaceOf != null) {
         execution.replacements().moved(edge.inPlaceOf, made);
       }
+    }
+  }
+
+  /** It tells no more than a DETACH DELETE would. A vertex that stays keeps its hidden edges. */
+  private void requireDeletable(VertexId vertex) {
+    execution.graph().writeGuard().deleting(vertex, entities::labels);
+    if (edges.hasHidden(vertex)) {
+      throw forbidden("with relationships that are hidden from it");
     }
   }
 

@@ -44,8 +44,8 @@ public record EdgeTotal(int label, Direction direction, int[] types) {
             Projection.COUNT);
     long total = 0;
     try (Read read =
-        execution.open(
-            new ReadSpec.Scan(label, List.of(), Limit.NONE, Projection.VERTICES), ReadInput.NONE)) {
+        execution.openUnsorted(
+            new ReadSpec.Scan(label, List.of(), Limit.NONE, Projection.VERTICES))) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         execution.checkpoint();
         total += rows.size() == 0 ? 0 : sum(execution, degrees, ReadInput.of(rows.vertices()));

@@ -3,6 +3,7 @@ package keystone.query.read;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.VertexId;
@@ -164,18 +165,17 @@ public final class PagedStartStep extends StreamingStep {
     }
 
     private void giveRest(VertexColumn vertices, IntList rows) {
+      Comparator<VertexId> order = execution.graph().visibility().scanOrder();
       int[] left =
           IntStream.range(0, vertices.size())
               .filter(at ->
-                  last == null
-                      || rows.getInt(at) > 0
-                      || VertexId.BY_HASH.compare(vertices.get(at), last) > 0)
+                  last == null || rows.getInt(at) > 0 || order.compare(vertices.get(at), last) > 0)
               .toArray();
       IntArrays.mergeSort(
           left,
           (a, b) -> {
             int byRow = Integer.compare(rows.getInt(a), rows.getInt(b));
-            return byRow != 0 ? byRow : VertexId.BY_HASH.compare(vertices.get(a), vertices.get(b));
+            return byRow != 0 ? byRow : order.compare(vertices.get(a), vertices.get(b));
           });
       if (left.length > 0) {
         give(

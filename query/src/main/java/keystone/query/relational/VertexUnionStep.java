@@ -22,10 +22,7 @@ import keystone.query.execution.StreamingStep;
  * must be the first step of its pipeline.
  */
 public final class VertexUnionStep extends StreamingStep {
-  private record Position(int origin, VertexId vertex) {
-    static final Comparator<Position> ORDER =
-        Comparator.comparingInt(Position::origin).thenComparing(Position::vertex, VertexId.BY_HASH);
-  }
+  private record Position(int origin, VertexId vertex) {}
 
   private final List<Pipeline> parts;
   private final int slot;
@@ -51,7 +48,7 @@ public final class VertexUnionStep extends StreamingStep {
     if (!merges) {
       return inAnyOrder.process(execution, batch, next);
     }
-    Merge merge = new Merge(next);
+    Merge merge = new Merge(next, execution.graph().visibility().scanOrder());
     execution.interleave(
         parts.stream()
             .<Consumer<Runnable>>map(part ->
@@ -90,12 +87,15 @@ public final class VertexUnionStep extends StreamingStep {
 
   private final class Merge {
     private final Sink next;
+    private final Comparator<Position> byPlace;
     private final List<Offer> offers = new ArrayList<>();
     int unfinished = parts.size();
     boolean wanted = true;
 
-    Merge(Sink next) {
+    Merge(Sink next, Comparator<VertexId> scanOrder) {
       this.next = next;
+      byPlace =
+          Comparator.comparingInt(Position::origin).thenComparing(Position::vertex, scanOrder);
     }
 
     /** Holds a part up until its rows have been passed on. */
@@ -116,15 +116,12 @@ public final class VertexUnionStep extends StreamingStep {
     /** Those before which no part can have another. */
     private Batch takeFirstRows() {
       Position last =
-          offers.stream()
-              .map(offer -> offer.at(offer.rows.size() - 1))
-              .min(Position.ORDER)
-              .orElseThrow();
+          offers.stream().map(offer -> offer.at(offer.rows.size() - 1)).min(byPlace).orElseThrow();
       RowBuffer taken = new RowBuffer(passedOn);
       List<Position> positions = new ArrayList<>();
       for (Offer offer : offers) {
         int first = offer.from;
-        while (!offer.isTaken() && Position.ORDER.compare(offer.at(offer.from), last) <= 0) {
+        while (!offer.isTaken() && byPlace.compare(offer.at(offer.from), last) <= 0) {
           positions.add(offer.at(offer.from++));
         }
         if (offer.from > first) {
@@ -133,8 +130,7 @@ public final class VertexUnionStep extends StreamingStep {
       }
       offers.removeIf(Offer::isTaken);
       int[] order = Columns.sequence(0, positions.size());
-      IntArrays.mergeSort(
-          order, (a, b) -> Position.ORDER.compare(positions.get(a), positions.get(b)));
+      IntArrays.mergeSort(order, (a, b) -> byPlace.compare(positions.get(a), positions.get(b)));
       return taken.take().select(order, order.length);
     }
   }

@@ -166,7 +166,7 @@ public final class MemoryGraph implements Graph, Management {
 
   @Override
   public ProjectedGraphs.Own projectedGraphs() {
-    return database.projectedGraphs.new Own("", "", _ -> () -> {});
+    return database.projectedGraphs.new Own("", "", 0, _ -> () -> {});
   }
 
   @Override

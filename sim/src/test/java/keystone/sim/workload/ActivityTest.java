@@ -41,12 +41,25 @@ final class ActivityTest {
   }
 
   @Test
-  void aSilentProxyIsLeftOutButIsNotSaidToLackATransaction() {
+  void aSilentProxyIsNotSaidToLackTransactions() {
     cluster.simulation.network().setTap((_, _, message) -> !(message instanceof ProxyMail));
-    assertThat(as("root", "SHOW TRANSACTIONS YIELD username")).isEqualTo("[root]");
+    assertThat(as("root", "SHOW TRANSACTIONS YIELD username"))
+        .startsWith("UNAVAILABLE")
+        .contains("proxy-1");
     assertThat(as("root", "TERMINATE TRANSACTION 'any'"))
         .startsWith("UNAVAILABLE")
         .contains("proxy-1");
+  }
+
+  @Test
+  void allOfAProxysTransactionsShowThoughTheyTakeSeveralAnswers() {
+    for (int i = 0; i < 300; i++) {
+      new OpenTransaction(cluster, 1, cluster.identityOf("ana"))
+          .run("RETURN 1 AS " + "n".repeat(1_900));
+    }
+    assertThat(
+            as("root", "SHOW TRANSACTIONS YIELD username WHERE username = 'ana' RETURN count(*)"))
+        .isEqualTo("[300]");
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import keystone.directory.client.HistoryClient;
+import keystone.directory.client.HistoryErasure;
 import keystone.directory.client.ProxySession;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -229,6 +231,21 @@ final class CalmCluster {
       cluster.orderIfIdle(new AdminCommand.Finalize(Level.NEWEST));
       return observer.image().level() == Level.NEWEST && databases.size() == 2;
     });
+  }
+
+  void beginErasure() {
+    SimProcess operator = simulation.newProcess("eraser");
+    await(
+        Fiber.submit(
+            operator,
+            () -> {
+              new HistoryErasure(
+                      new HistoryClient(
+                          operator, operator, members, () -> observer.image().clusterId()),
+                      _ -> {})
+                  .begin();
+              return true;
+            }));
   }
 
   void killProxy(int proxy) {

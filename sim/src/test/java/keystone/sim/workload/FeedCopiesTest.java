@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -23,7 +20,6 @@ import keystone.model.change.Change;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
-import keystone.proxy.transaction.TransactionOptions;
 import keystone.sim.workload.StrictCopy.Element;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -125,7 +121,8 @@ final class FeedCopiesTest {
           } else {
             transact();
           }
-          readers.forEach(reader -> reader.graphs.put(step, graphOf(reader.user)));
+          readers.forEach(
+              reader -> reader.graphs.put(step, FollowedCopy.graphOf(cluster, reader.user)));
           cluster.simulation.runFor(Duration.ofMillis(random.nextInt(200)));
         }
         cluster.cluster.setBlobErrorRate(0);
@@ -241,37 +238,8 @@ final class FeedCopiesTest {
       }
     }
 
-    private Map<Object, Element> graphOf(Identity user) {
-      Map<Object, Element> graph = new HashMap<>();
-      rows(
-              user,
-              """
-              MATCH (v) RETURN elementId(v) AS id, labels(v) AS names, [] AS ends, properties(v) AS properties UNION ALL
-              MATCH (v)-[e]->(w) RETURN elementId(e) AS id, [type(e)] AS names, [elementId(v), elementId(w)] AS ends, properties(e) AS properties
-              """)
-          .forEach(row ->
-              graph.put(
-                  row.get(0),
-                  new Element(
-                      Set.copyOf((List<?>) row.get(1)),
-                      (List<?>) row.get(2),
-                      (Map<?, ?>) row.get(3))));
-      return graph;
-    }
-
     private List<List<Object>> rows(Identity user, String statement) {
-      List<List<Object>> rows = new ArrayList<>();
-      cluster.await(
-          cluster.start(
-              0,
-              user,
-              TransactionOptions.DEFAULT,
-              transaction ->
-                  transaction.runAndCommit(
-                      transaction.prepare(statement),
-                      new HashMap<>(),
-                      row -> rows.add(Stream.of(row).map(Objects::requireNonNull).toList()))));
-      return rows;
+      return FollowedCopy.rows(cluster, user, statement);
     }
   }
 }

@@ -1,12 +1,20 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.junit.jupiter.api.Tag;
+import java.util.function.UnaryOperator;
+import keystone.proxy.access.Identity;
+import keystone.proxy.access.TokenIdentities;
+import keystone.proxy.records.LabelChanges;
+import keystone.proxy.system.Administration;
+import keystone.runtime.Fiber;
+import keystone.wire.history.HistoryState;
 import org.junit.jupiter.api.Test;
 
 /** Ways to hidden data other than a read of the present. */
@@ -41,19 +49,60 @@ final class HiddenDataTest {
   }
 
   @Test
-  @Tag("known-issue")
   void aHiddenVertexStaysSoAtACheckpointOnceItIsDeleted() {
     db.root(
-        "CREATE (:File)",
+        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
+        "UNWIND range(1, 5) AS n CREATE (:File:Open {n: n})",
         "CALL keystone.checkpoint('before')",
-        "MATCH (f:File) SET f:Sealed",
-        "MATCH (f:File) DELETE f");
-    db.user("ana", READS, "DENY TRAVERSE ON GRAPH * NODES Sealed");
+        "MATCH (f:File) WHERE f.n <= 3 SET f:Sealed",
+        "MATCH (a:File {n: 3}), (b:File {n: 4}) REMOVE a:Sealed, b:Open",
+        "MATCH (f:File) DELETE f",
+        "CREATE (:File:Open {n: 2})",
+        "CALL keystone.checkpoint('after')");
+    db.user("ana", READS + " NODES Open", "DENY TRAVERSE ON GRAPH * NODES Sealed");
+    String read = "MATCH (f:File) RETURN f.n ORDER BY f.n";
+    db.cluster.simulation.runFor(Duration.ofMinutes(11));
 
-    String count = db.with(Map.of("asOf", "before"), "ana", "MATCH (f:File) RETURN count(f)");
+    expireLabelChanges(Administration::history);
+    assertThat(db.with(Map.of("asOf", "before"), "ana", read)).isEqualTo("[3][5]");
+    assertThat(db.with(Map.of("asOf", "after"), "ana", read)).isEqualTo("[2]");
 
-    assumeFalse(count.equals("[1]"), "Known issue: a deleted vertex has no labels today");
-    assertThat(count).isEqualTo("[0]");
+    expireLabelChanges(_ -> HistoryState.NONE);
+    assertThat(db.with(Map.of("asOf", "before"), "ana", read))
+        .as("the records go once no checkpoint is listed")
+        .isEqualTo("[1][2][3][4][5]");
+  }
+
+  private void expireLabelChanges(Function<Administration, HistoryState> history) {
+    db.cluster.administer(own -> {
+      LabelChanges.expireAll(own, () -> history.apply(own));
+      return true;
+    });
+  }
+
+  @Test
+  void aHiddenFarEndIsNotFoundByItsKey() {
+    db.root(
+        "CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS UNIQUE",
+        "CREATE CONSTRAINT FOR (p:Person) REQUIRE p.ssn IS UNIQUE",
+        "CREATE (:Account {id: 1})-[:TRANSFER {amount: 999}]->(:Person {ssn: 73519})",
+        "CALL keystone.setUser('ana', {password: 'a long password', labels: ['Account'], types: ['TRANSFER']})");
+    String hop = "(:Account {id: 1})-[t:TRANSFER]->";
+    Map.of(
+            "MATCH %s(:Person {ssn: 73519}) RETURN t.amount", "",
+            "MATCH %s(p:Person) RETURN p.ssn", "",
+            "MATCH %s() RETURN t.amount", "",
+            "RETURN EXISTS { %s(:Person {ssn: 73519}) }", "[false]",
+            "UNWIND range(73000, 73999) AS ssn MATCH %s(:Person {ssn: ssn}) RETURN ssn", "")
+        .forEach((probe, nothing) -> {
+          assertThat(db.root(probe.formatted(hop))).as(probe).isNotEqualTo(nothing);
+          assertThat(db.as("ana", probe.formatted(hop))).as(probe).isEqualTo(nothing);
+        });
+    assertThat(
+            db.as(
+                "ana",
+                "MATCH (a:Account {id: 1}) RETURN EXISTS { (a)-[:TRANSFER]->(:Person {ssn: 73519}) }"))
+        .isEqualTo("[false]");
   }
 
   @Test
@@ -74,19 +123,99 @@ final class HiddenDataTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void aMergeThatIsForbiddenAnywayTellsNothingOfHiddenProperties() {
-    db.root("CREATE (:Customer {n: 1}), (:Customer {n: 2, report: 'filed'})");
-    db.user("ana", READS, "DENY READ {report} ON GRAPH *", "GRANT MERGE {*} ON GRAPH * NODES Note");
-    String merge =
-        "MATCH (c:Customer {n: %d}) CREATE (x:Note) WITH * CALL apoc.refactor.mergeNodes([x, c]) YIELD node RETURN 1";
+  void aMergeTellsNothingOfHiddenProperties() {
+    db.root(
+        "CREATE (:Customer {n: 1}), (:Customer {n: 2, report: 1}), (:Shop {n: 3})-[:SOLD]->(), (:Shop {n: 4})-[:SOLD {report: 1}]->(), (:Shop {n: 5})");
+    db.user(
+        "ana",
+        READS,
+        "DENY READ {report} ON GRAPH * ELEMENTS Customer, SOLD",
+        "GRANT WRITE ON GRAPH *");
 
-    String plain = db.as("ana", merge.formatted(1));
+    assertThat(merge("ana", "x, c", 1)).startsWith("FORBIDDEN").isEqualTo(merge("ana", "x, c", 2));
+    assertThat(merge("ana", "x, c", 3)).startsWith("FORBIDDEN").isEqualTo(merge("ana", "x, c", 4));
+    assertThat(merge("ana", "x, c", 5)).isEqualTo("[1]");
+  }
 
-    assertThat(plain).startsWith("FORBIDDEN");
-    assumeTrue(
-        plain.equals(db.as("ana", merge.formatted(2))),
-        "Known issue: mergeNodes looks for hidden parts before it checks the right to write");
+  @Test
+  void aMergeTellsOfHiddenEdgesOnlyWhereADeleteWould() {
+    db.root("CREATE (:Customer {n: 1}), (:Customer {n: 2})-[:REPORTED]->()");
+    String deny = "DENY TRAVERSE ON GRAPH * RELATIONSHIPS REPORTED";
+    db.user("ana", READS, deny, "GRANT MERGE {*} ON GRAPH * NODES Note");
+    db.user("bo", READS, deny, "GRANT WRITE ON GRAPH *");
+
+    assertThat(merge("ana", "x, c", 1)).startsWith("FORBIDDEN").isEqualTo(merge("ana", "x, c", 2));
+    assertThat(merge("bo", "x, c", 2)).startsWith("FORBIDDEN");
+    assertThat(merge("bo", "c, x", 1) + merge("bo", "c, x", 2)).isEqualTo("[1][1]");
+    assertThat(db.root("MATCH (c:Note)-[:REPORTED]->() RETURN c.n")).isEqualTo("[2]");
+  }
+
+  private String merge(String user, String vertices, int n) {
+    return db.as(
+        user,
+        "MATCH (c {n: %d}) CREATE (x:Note) WITH * CALL apoc.refactor.mergeNodes([%s]) YIELD node RETURN 1"
+            .formatted(n, vertices));
+  }
+
+  @Test
+  void aCursorIsRefusedOnceASecondLabelHasChangedItsUsersIds() {
+    db.root(
+        "CREATE CONSTRAINT FOR (c:Customer) REQUIRE c.id IS KEY",
+        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'",
+        "CREATE (:Customer {id: 1})");
+    db.user("ana", READS, "DENY READ {*} ON GRAPH * NODES Vip");
+    UnaryOperator<String> from =
+        row -> "CALL db.cdc.query(" + row.replaceAll("[\\[\\]]", "'") + ") YIELD seq RETURN seq";
+    List<String> cursors =
+        List.of(
+            db.as("ana", "CALL db.cdc.current()"),
+            db.as(
+                "ana",
+                "CALL db.cdc.earliest() YIELD id AS first CALL db.cdc.query(first) YIELD id RETURN id"));
+
+    db.root("MATCH (c:Customer) SET c:Regular");
+    assertThat(cursors).allMatch(cursor -> db.as("ana", from.apply(cursor)).equals("[0]"));
+    db.as("ana", "CALL gds.graph.project('g', '*', '*')");
+    db.root("MATCH (c:Customer) SET c:Vip");
+    assertThat(db.as("ana", "CALL gds.wcc.stream('g')")).contains("project it again");
+    assertThat(cursors)
+        .allMatch(cursor -> db.as("ana", from.apply(cursor)).startsWith("INVALID_CURSOR"));
+    assertThat(db.as("ana", from.apply(db.as("ana", "CALL db.cdc.earliest()"))))
+        .isEqualTo("[0][0][0]");
+  }
+
+  @Test
+  void anErasureDropsTheGraphsThatWereProjectedBeforeIt() {
+    db.root("CREATE (:File)", "CALL gds.graph.project('old', '*', '*')");
+    db.cluster.beginErasure();
+    db.root("CALL gds.graph.project('new', '*', '*')");
+    db.cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(db.root("CALL gds.graph.list() YIELD graphName")).isEqualTo("[new]");
+  }
+
+  @Test
+  void aRunningStatementEndsWithItsToken() {
+    db.root(
+        "CALL keystone.setIdentityProvider('corp', {issuer: 'https://corp.test', audience: 'graph', defaultTeam: 'apps'})");
+    long nowMillis = db.cluster.administer(own -> own.loop().epochMillis());
+    Identity ana =
+        TokenIdentities.of(
+            requireNonNull(db.cluster.catalog().access().provider("corp")), nowMillis + 1_000);
+    OpenTransaction open = new OpenTransaction(db.cluster, 0, ana);
+    assertThat(open.run("RETURN 1")).isEqualTo("[1]");
+
+    String outcome =
+        db.cluster.await(
+            open.start(transaction ->
+                transaction
+                    .run(
+                        transaction.prepare("UNWIND range(1, 20000) AS i RETURN i"),
+                        Map.of(),
+                        _ -> Fiber.sleep(Duration.ofMillis(1).toNanos() / 5))
+                    .toString()));
+
+    assertThat(outcome).startsWith("TOKEN_EXPIRED");
   }
 
   @Test

@@ -1,11 +1,11 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class HiddenKeyOrderTest {
@@ -44,13 +44,45 @@ final class HiddenKeyOrderTest {
   }
 
   @Test
-  @Tag("known-issue")
   void norDoesTheOrderOfRowsThatWereNotSorted() {
-    String rows = db.as("ana", CUSTOMERS + "RETURN c.rank SKIP 0 LIMIT 30");
-    assertThat(rows).contains("[22]");
+    String ranks = "RETURN c.rank SKIP 0 LIMIT 30";
+    String rows = db.as("ana", CUSTOMERS + ranks);
 
-    assumeFalse(
-        rows.equals(db.root(CUSTOMERS + "RETURN c.rank SKIP 0 LIMIT 30")),
-        "Known issue: a scan goes by a hash of the keys, hidden or not");
+    assertThat(rows)
+        .contains("[22]")
+        .hasSameSizeAs(db.root(CUSTOMERS + ranks))
+        .isNotEqualTo(db.root(CUSTOMERS + ranks));
+    db.root(
+        CUSTOMERS + "MATCH (h:Hub) CREATE (c)-[:AT]->(h)",
+        "CREATE CONSTRAINT FOR (c:Customer) REQUIRE c.rank IS UNIQUE");
+    for (String text :
+        List.of(
+            CUSTOMERS + "RETURN c.rank",
+            "MATCH (c) WHERE c.rank > 0 RETURN c.rank",
+            "MATCH (c:Customer|Hub) WHERE c.rank > 0 " + ranks,
+            "MATCH (c)-[:AT]->() " + ranks,
+            CUSTOMERS + "WHERE c.rank IN range(1, 22) " + ranks)) {
+      assertThat(db.as("ana", text)).as(text).isEqualTo(rows);
+    }
+    assertThat(
+            IntStream.range(0, 5)
+                .mapToObj(page ->
+                    db.as("ana", CUSTOMERS + "RETURN c.rank SKIP %d LIMIT 5".formatted(5 * page)))
+                .collect(Collectors.joining()))
+        .isEqualTo(rows);
+  }
+
+  @Test
+  void aScanThatTakesSeveralPassesHasTheSameOrder() {
+    for (int first = 1; first < 900; first += 50) {
+      db.root(
+          "UNWIND range(%d, %d) AS i CREATE (:Customer {ssn: i, rank: -i, memo: i + '%s'})"
+              .formatted(first, first + 49, "m".repeat(1_500)));
+    }
+    String text = CUSTOMERS + "RETURN c.rank, size(c.memo)";
+    String atOnce = db.as("ana", text);
+    db.root("CALL keystone.setTeam('ana', {memoryBytes: 4194304})");
+
+    assertThat(db.as("ana", text)).contains("[-900, 1503]").isEqualTo(atOnce);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -127,21 +128,63 @@ final class LimitedUserTest {
     Identity ana = userAfter(cluster, rights.commands);
     TransactionOptions past =
         new TransactionOptions(true, TransactionOptions.DEFAULT_TIMEOUT, Map.of("asOf", "plain"));
-
-    for (String text :
+    List<String> reads =
         List.of(
             "MATCH (n) UNWIND keys(n) + [''] AS key RETURN id(n), key",
             "MATCH (a)-[e]->(b) RETURN id(a), id(e), id(b)",
             "MATCH (n) WHERE n.v >= 0 RETURN id(n)",
             "MATCH (n:Person) WHERE n.mail IN range(0, 11) RETURN id(n)",
-            "MATCH (n:Account) WHERE n.id IN range(0, 11) RETURN id(n)")) {
-      List<String> then =
-          cluster.await(cluster.start(0, ana, past, open -> rowsOf(open, List.of(text))));
-      assertThat(then)
+            "MATCH (n:Account) WHERE n.id IN range(0, 11) RETURN id(n)");
+    Function<String, List<String>> then =
+        text -> cluster.await(cluster.start(0, ana, past, open -> rowsOf(open, List.of(text))));
+    for (String text : reads) {
+      assertThat(then.apply(text))
           .as("%s: %s", rights, text)
           .contains("{}")
           .isSubsetOf(rollingBack(cluster, ana, List.of(text)));
     }
+    List<List<String>> beforeDeletes = reads.stream().map(then).toList();
+    cluster.run(0, cluster.identityOf("root"), "MATCH (n) DETACH DELETE n");
+    assertThat(reads.stream().map(then).toList()).as("%s", rights).isEqualTo(beforeDeletes);
+  }
+
+  @ParameterizedTest
+  @MethodSource("twiceTheSeeds")
+  void aCopyFromTheFeedIsWhatItsUserReads(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    RandomRights rights = RandomRights.privileges(random);
+    rights.commands.add(
+        "%s TRAVERSE ON GRAPH * NODES Flagged TO one".formatted(seed % 2 == 0 ? "DENY" : "GRANT"));
+    CalmCluster cluster = SecuredCluster.withHistory();
+    cluster.run(0, "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+    load(cluster, seed, rights, true);
+    FollowedCopy copy = new FollowedCopy(cluster, userAfter(cluster, rights.commands), false);
+    RandomStatements any = new RandomStatements(random, LABELS, TYPES, false);
+    for (int round = 0; round < 4; round++) {
+      for (int i = 0; i < 5; i++) {
+        String relabel =
+            "MATCH (n) WHERE n.id = %d %s n:Flagged"
+                .formatted(
+                    random.nextInt(VERTICES_PER_LABEL), random.nextBoolean() ? "SET" : "REMOVE");
+        commitUnlessRefused(cluster, cluster.identityOf("root"), List.of(any.write(), relabel));
+      }
+      copy.follow();
+    }
+  }
+
+  private static void commitUnlessRefused(
+      CalmCluster cluster, Identity user, List<String> statements) {
+    cluster.await(
+        cluster.start(
+            0,
+            user,
+            TransactionOptions.DEFAULT,
+            open -> {
+              if (rowsOf(open, statements).getLast().startsWith("{")) {
+                open.commit();
+              }
+              return true;
+            }));
   }
 
   private static Identity userAfter(CalmCluster cluster, List<String> commands) {
@@ -263,17 +306,7 @@ final class LimitedUserTest {
         whole.await(whole.start(0, root, TransactionOptions.DEFAULT, WrittenChanges::stateOf));
     for (int i = 0; i < STATEMENTS / 10; i++) {
       String text = writes.get();
-      whole.await(
-          whole.start(
-              0,
-              ana,
-              TransactionOptions.DEFAULT,
-              open -> {
-                if (rowsOf(open, List.of(text)).getLast().startsWith("{")) {
-                  open.commit();
-                }
-                return true;
-              }));
+      commitUnlessRefused(whole, ana, List.of(text));
       var after =
           whole.await(whole.start(0, root, TransactionOptions.DEFAULT, WrittenChanges::stateOf));
       assertThat(WrittenChanges.forbidden(before, after, rights))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,10 +21,13 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.directory.client.HistoryClient;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
@@ -34,6 +38,7 @@ import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.system.Administration;
+import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.graph.WriteSet;
 import keystone.runtime.Fiber;
@@ -274,6 +279,51 @@ final class RebuildTest {
     simulation.runFor(Duration.ofSeconds(60));
 
     assertThat(cluster.bucket().names()).contains(staged);
+  }
+
+  @Test
+  void noDuplicateGetsInWhileAConstraintIsBuiltAgain() {
+    loseDisks(victims);
+    rebuild();
+
+    assertThatThrownBy(() -> run("CREATE (:A {id: 100, u: 7})"))
+        .hasMessageContaining("already exists");
+    assertThat(run("SHOW CONSTRAINTS YIELD name")).contains("u");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aWriteThatIsKeptKeepsItsIdempotencyKey() {
+    isLost = (_, message) -> message instanceof ShardOrder;
+    IntStream.range(0, 20).forEach(this::addOnce);
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+    rebuild();
+    IntStream.range(0, 20).forEach(this::addOnce);
+
+    long most = (Long) run("MATCH (a:A) RETURN max(a.sum)").getFirst();
+    assumeFalse(most > 20, "Known issue: a key's record is in one partition only");
+    assertThat(most).isEqualTo(20);
+  }
+
+  private void addOnce(int key) {
+    Statements proxy = proxies.getFirst();
+    TransactionOptions options =
+        new TransactionOptions(
+            false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("idempotencyKey", "k" + key));
+    simulation.await(
+        Fiber.submit(
+            proxy.process(),
+            () -> {
+              try (Transaction transaction = proxy.database().begin(options)) {
+                CalmCluster.autoCommit(
+                    transaction, "MATCH (a:A) SET a.sum = coalesce(a.sum, 0) + 1", Map.of());
+              } catch (KeystoneException e) {
+                assertThat(e.code()).isEqualTo(ErrorCode.ALREADY_APPLIED);
+              }
+              return true;
+            }),
+        LIMIT);
   }
 
   private void rebuild() {

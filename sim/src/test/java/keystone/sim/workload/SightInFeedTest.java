@@ -1,22 +1,17 @@
 package keystone.sim.workload;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.TransactionOptions;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,8 +35,7 @@ final class SightInFeedTest {
   private final CalmCluster cluster =
       new CalmCluster(
           PARTITIONS, NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)));
-  private final StrictCopy copy = new StrictCopy(true);
-  private String from = "";
+  private FollowedCopy copy;
 
   @BeforeEach
   void turnOn() {
@@ -53,7 +47,7 @@ final class SightInFeedTest {
         "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY",
         "CREATE CONSTRAINT FOR (b:B) REQUIRE b.name IS KEY",
         "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
-    from = ann("CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+    copy = new FollowedCopy(cluster, cluster.identityOf("ann"), true);
   }
 
   /** Rivals share versions, and flushes pass both the commits and the ends of their epochs. */
@@ -84,7 +78,7 @@ final class SightInFeedTest {
           .toList()
           .forEach(cluster::await);
       if (round % 40 == 0) {
-        follow();
+        copy.follow();
       }
     }
   }
@@ -99,7 +93,7 @@ final class SightInFeedTest {
           "MATCH (a:A {id: %d}) REMOVE a:Sealed".formatted(id));
       cluster.simulation.runFor(Duration.ofMillis(100));
     }
-    follow();
+    copy.follow();
   }
 
   @Test
@@ -109,8 +103,7 @@ final class SightInFeedTest {
     root("MATCH (a:A {id: 0}) REMOVE a:Sealed");
     assertThat(
             ann(
-                "UNWIND range(0, 3) AS shard CALL keystone.changes('%s', [{select: 'r', operation: 'c'}], shard, 4) YIELD event RETURN count(*), count(DISTINCT event.start.keys), count(DISTINCT shard)"
-                    .formatted(from)))
+                "CALL db.cdc.earliest() YIELD id AS first UNWIND range(0, 3) AS shard CALL keystone.changes(first, [{select: 'r', operation: 'c'}], shard, 4) YIELD event RETURN count(*), count(DISTINCT event.start.keys), count(DISTINCT shard)"))
         .isEqualTo("[1200, 1200, 4]");
   }
 
@@ -120,13 +113,12 @@ final class SightInFeedTest {
         "CREATE (:A:Sealed {id: 0}), (:A:Sealed {id: -1})-[:E]->(:B {name: 1})",
         "MATCH (a:A {id: -1}) REMOVE a:Sealed",
         DENY);
-    follow();
-    assertThat(copy.elements).hasSize(3);
+    assertThat(copy.follow()).isEqualTo(3);
 
     root("REVOKE DENY TRAVERSE ON GRAPH * NODES Sealed FROM limited");
     addEdges(1_200);
     root("MATCH (a:A {id: 0}) REMOVE a:Sealed", DENY);
-    assertThatThrownBy(this::follow).hasMessageContaining("the archive lacks the edges");
+    assertThatThrownBy(copy::follow).hasMessageContaining("the archive lacks the edges");
   }
 
   private void addEdges(int count) {
@@ -135,32 +127,6 @@ final class SightInFeedTest {
           "MATCH (a:A {id: 0}) UNWIND range(%d, %d) AS id CREATE (a)<-[:E]-(:A {id: id})"
               .formatted(first, first + 99));
     }
-  }
-
-  private void follow() {
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    String query =
-        "CALL keystone.changes('%s') YIELD id, event, last RETURN id, event, last".formatted(from);
-    cluster.await(
-        cluster.start(
-            0,
-            cluster.identityOf("ann"),
-            TransactionOptions.DEFAULT,
-            transaction ->
-                transaction.runAndCommit(
-                    transaction.prepare(query), new HashMap<>(), row -> rows.add(row.clone()))));
-    for (@Nullable Object[] row : rows) {
-      from = (String) requireNonNull(row[0]);
-      copy.apply((Map<?, ?>) requireNonNull(row[1]), false, Map.of());
-      if (Objects.equals(row[2], true)) {
-        copy.endTransaction();
-      }
-    }
-    String ids =
-        ann("MATCH (v) RETURN elementId(v) AS id UNION MATCH ()-[e]->() RETURN elementId(e) AS id");
-    assertThat(copy.elements.keySet())
-        .containsExactlyInAnyOrderElementsOf(
-            List.of(ids.substring(1, ids.length() - 1).split("]\\[", -1)));
   }
 
   private String ann(String statement) {

@@ -16,6 +16,7 @@ import org.neo4j.driver.types.Relationship;
 
 /** A copy of the graph that is made from the change feed's events alone. */
 final class FeedCopy {
+  private final boolean upgrades;
   private final Map<String, Element> elements = new HashMap<>();
   private final Map<String, Set<String>> edges = new HashMap<>();
 
@@ -26,6 +27,11 @@ final class FeedCopy {
 
   /** A vertex with its labels, or an edge with its type and its ends. */
   private record Element(Set<String> names, List<String> ends, Map<String, Object> properties) {}
+
+  /** Only the events from before an upgrade is finalized may have expired edges (D8, D11). */
+  FeedCopy(boolean upgrades) {
+    this.upgrades = upgrades;
+  }
 
   /** Returns what is wrong with the event, if anything. */
   Optional<String> apply(Value event) {
@@ -38,6 +44,11 @@ final class FeedCopy {
         String id = event.get("elementId").asString();
         Element before = element(event, "before");
         Element after = element(event, "after");
+        if (!upgrades
+            && Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after))
+                .anyMatch(this::hasExpired)) {
+          return Optional.of(event + " has an edge that has expired");
+        }
         Element held = after == null ? elements.remove(id) : elements.put(id, after);
         // An edge that is brought back after its expiry is created again.
         if (before == null

@@ -29,7 +29,7 @@ public final class FeedReader implements AutoCloseable {
 
   private final List<Driver> drivers;
   private final Recorder recorder;
-  private final FeedCopy copy = new FeedCopy();
+  private final FeedCopy copy;
   private final Thread thread;
   private volatile boolean finishing;
   private volatile boolean closed;
@@ -38,7 +38,8 @@ public final class FeedReader implements AutoCloseable {
   private long events;
 
   /** Turns the feed on. */
-  public FeedReader(Proxies proxies, Recorder recorder) {
+  public FeedReader(Proxies proxies, Recorder recorder, boolean upgrades) {
+    copy = new FeedCopy(upgrades);
     this.drivers = proxies.administrators();
     this.recorder = recorder;
     drivers

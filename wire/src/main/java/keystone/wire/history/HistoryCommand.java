@@ -114,7 +114,7 @@ public sealed interface HistoryCommand {
     }
   }
 
-  /** Gives up those clusters' history. */
+  /** Gives up those clusters' history, and all projected graphs. An erasure begins with it. */
   record Release() implements HistoryCommand {
     @Override
     public void write(ByteWriter out) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 
 /**
  * The directory's record of the history that is in the bucket.
@@ -11,11 +12,16 @@ import keystone.model.io.ByteWriter;
  * @param checkpoints oldest first
  * @param maxKeepSeconds the longest that the deadline for erasure lets one live (K9), or 0 until a
  *     storage node has said
+ * @param erasedAt the version at which the latest erasure began, or 0. Not at format level 1
  */
 public record HistoryState(
-    List<Checkpoint> checkpoints, long maxKeepSeconds, Archive archive, Inheritance inheritance) {
+    List<Checkpoint> checkpoints,
+    long maxKeepSeconds,
+    Archive archive,
+    Inheritance inheritance,
+    long erasedAt) {
   public static final HistoryState NONE =
-      new HistoryState(List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE);
+      new HistoryState(List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0);
 
   /**
    * How far the archive reaches.
@@ -79,7 +85,8 @@ public record HistoryState(
         in.readVarLong(),
         new Archive(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readString()),
         new Inheritance(
-            in.readList(ByteReader::readLong), in.readVarLong(), in.readLong(), in.readBoolean()));
+            in.readList(ByteReader::readLong), in.readVarLong(), in.readLong(), in.readBoolean()),
+        in.has(Level.SECOND) ? in.readVarLong() : 0);
   }
 
   public void write(ByteWriter out) {
@@ -93,5 +100,8 @@ public record HistoryState(
     out.writeVarLong(inheritance.version);
     out.writeLong(inheritance.sinceSeconds);
     out.writeBoolean(inheritance.released);
+    if (out.has(Level.SECOND)) {
+      out.writeVarLong(erasedAt);
+    }
   }
 }
