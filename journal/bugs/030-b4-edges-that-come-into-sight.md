@@ -20,11 +20,15 @@ and follow them for another.
 | Edges are kept for every label | A cluster with no such rights would archive a supernode at each `SET v:Flagged` |
 
 **Cost.** Four records for each edge of a relabelled vertex, and its transaction carries every key of the schema. In such an epoch the coordinator reads the
-files back, asks the nodes and uploads once more. Writers do not wait for that.
+files back, asks the nodes and uploads once more. Writers do not wait for that. On real processes and four shared cores, a vertex with 200,000 edges
+gave its first event after 2.5 s, against 0.1 s before, in one run.
+
+**A gap in the fix.** A tester, also a model, found that a vertex which is deleted and created again with other labels was not taken for relabelled,
+so its edges' events came on the wrong side of its own. It now is.
 
 **Limits.** It needs format level 2, since a proxy of 0.3.0 would give the vertex three times. For a label that no privilege named at the time, only
 about 1,000 edges for each node and epoch are kept. A cursor that needs others is refused, and never given a wrong copy.
 
 **Tests.** `StrictCopy` no longer reads or drops edges by itself, and `FeedCopy` and `SoundFeed` fail at an edge without its end. Those two read as
-an unlimited user. `SightInFeedTest` follows rival writers beside flushes as a limited one, and catches the five broken variants of D9 and D10.
+an unlimited user. `SightInFeedTest` follows rival writers beside flushes as a limited one, and catches the six broken variants of D9 and D10.
 Its first version lost all outcomes under contention, and the writers starved, so pending commits have a case of their own.

@@ -10,6 +10,8 @@
 | After `admin erase`, `gds.wcc.stream` gave a deleted vertex's key, in its id | No proxy heard of an erasure | From level 2 the directory keeps its version, and a proxy with graphs asks each second | Graphs must be projected again |
 | Just after a rebuild, 29 of 29 duplicates got in, and the constraint was dropped | It was built as a new one, which yields to writes | From level 2 it is `RESTORING`, and writes that take a value yield to it | Those writes wait for the whole build |
 
+The first fix excused a proxy that the directory gave up during the wait, and so still gave 1 of 201. One that it had given up before is not asked.
+
 **Still open.** An idempotency key's record is in one partition. If that loses its last second, and the transaction's other partitions do not, a repeat
 applies there again. This was seen in a simulated cluster. A fix needs the key in every share, as a new kind of change that the rebuild replays. It was
 not built.

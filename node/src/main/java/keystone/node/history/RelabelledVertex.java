@@ -59,7 +59,12 @@ final class RelabelledVertex {
       BitSet origins,
       Consumer<FeedRecord> sink) {
     boolean relabels(VertexId vertex) {
-      return writesAny(vertex, schema.marks());
+      return writesAny(vertex, schema.marks()) || (!schema.marks().isEmpty() && replaces(vertex));
+    }
+
+    /** If the vertex existed, the transaction has then written all its edges. */
+    private boolean replaces(VertexId vertex) {
+      return changes.rows().get(vertex) instanceof Change.PutVertex;
     }
 
     Map<VertexId, List<Change.EdgeChange>> halvesOfRelabelled(List<TransactionChanges> among) {
@@ -102,13 +107,14 @@ final class RelabelledVertex {
   }
 
   /**
-   * Returns the read of the edges at the version before the commit, or null if they are left out.
+   * Returns the read of the edges at the version before the commit, or null if it has finished
+   * without one.
    *
    * @param own the transaction's changes of the vertex's halves
    * @param earlier those of the earlier transactions of its version
    */
   @Nullable ReadSpec begin(List<Change.EdgeChange> own, List<Change.EdgeChange> earlier) {
-    if (!mayReadMore()) {
+    if (commit.replaces(vertex) || !mayReadMore()) {
       finish();
       return null;
     }

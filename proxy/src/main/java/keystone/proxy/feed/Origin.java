@@ -10,11 +10,14 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +25,7 @@ import keystone.model.DatabaseName;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.LabelMarks;
@@ -182,17 +186,33 @@ public record Origin(
         && !(change instanceof Change.AttachSegment);
   }
 
+  /** A vertex that is deleted and created again may have gained or lost any. */
   private static List<Integer> marksIn(Collection<List<Change>> shares, Catalog catalog) {
-    return shares.stream()
+    Set<Integer> marks = new TreeSet<>();
+    Set<VertexId> deleted = new HashSet<>();
+    Set<Integer> replaced = new HashSet<>();
+    shares.stream()
         .flatMap(List::stream)
-        .flatMapToInt(change ->
-            change instanceof Change.PatchVertex row && !isInternal(change)
-                ? IntStream.range(0, row.patch().size()).map(row.patch()::keyAt)
-                : IntStream.empty())
-        .filter(property -> LabelMarks.isMark(catalog.properties().name(property)))
-        .distinct()
-        .boxed()
-        .toList();
+        .filter(change -> !isInternal(change))
+        .forEach(change -> {
+          switch (change) {
+            case Change.PatchVertex row ->
+                IntStream.range(0, row.patch().size())
+                    .map(row.patch()::keyAt)
+                    .filter(property -> LabelMarks.isMark(catalog.properties().name(property)))
+                    .forEach(marks::add);
+            case Change.DeleteVertex _ -> deleted.add(change.vertex());
+            case Change.PutVertex _ when deleted.contains(change.vertex()) ->
+                replaced.add(change.vertex().label());
+            default -> {}
+          }
+        });
+    if (!replaced.isEmpty()) {
+      LabelMarks.all(catalog.labels(), catalog.properties()).stream()
+          .filter(mark -> replaced.contains(mark.carrier()))
+          .forEach(mark -> marks.add(mark.property()));
+    }
+    return List.copyOf(marks);
   }
 
   private static Map<Integer, Integer> keysOf(IntStream labels, Catalog catalog) {

@@ -184,10 +184,7 @@ public final class Activity {
       CompletableFuture<byte[]> answer = requireNonNull(asked.get(proxy));
       await(answer, lifeline);
       if (answer.isCompletedExceptionally()) {
-        silence =
-            others.all().stream().anyMatch(live -> live.session() == proxy.session())
-                ? (KeystoneException) answer.exceptionNow()
-                : silence;
+        silence = (KeystoneException) answer.exceptionNow();
       } else {
         rows.put(proxy, decode(answer.resultNow()));
         if (answer.resultNow().length >= MAX_ANSWER_BYTES) {

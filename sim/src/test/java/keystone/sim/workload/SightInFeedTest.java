@@ -30,6 +30,8 @@ final class SightInFeedTest {
           "MATCH (a:A {id: $a}), (b:A {id: $b}) CREATE (a)-[:E]->(b)",
           "MATCH (a:A {id: $a}) MERGE (b:B {name: $b}) CREATE (a)<-[:E]-(b)",
           "MATCH (:A {id: $a})-[e]->() SET e.x = $b % 2",
+          "MATCH (a:A {id: $a}) DETACH DELETE a CREATE (c:A {id: $a})-[:E]->(c)",
+          "MATCH (a:A {id: $a}) WHERE $b < 2 DETACH DELETE a CREATE (:A:Sealed {id: $a})",
           "MATCH (a:A {id: $a}) WHERE $b < 2 DETACH DELETE a");
 
   private final CalmCluster cluster =
