@@ -61,6 +61,12 @@ public interface BlobStore extends AutoCloseable {
   /** Sets who is asked before a change follows a failure. Call it on the {@link #origin}. */
   default void guardWrites(WriteGuard guard) {}
 
+  /**
+   * Names an object that no other endpoint has, by which connections are to recognize this one
+   * (B10). Call it on the store of one of the {@link #endpoints}. It holds for the whole store too.
+   */
+  default void recognizeBy(String name) {}
+
   /** The servers that hold the objects, in order. */
   default List<Endpoint> endpoints() {
     return List.of(new Endpoint("", "the blob store", origin()));

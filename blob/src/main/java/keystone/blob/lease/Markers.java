@@ -224,7 +224,11 @@ public final class Markers {
   }
 
   private String markerName(int position) {
-    return folder + "claim-" + position;
+    return markerName(clusterId, position);
+  }
+
+  static String markerName(long clusterId, int position) {
+    return folderOf(clusterId) + "claim-" + position;
   }
 
   private String voteName(long process, int position) {

@@ -3,7 +3,6 @@ package keystone.blob.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -11,7 +10,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +18,7 @@ import keystone.blob.BlobException.Kind;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a ranged GET, a PUT or a DELETE, and its answer as that arrives. */
-final class Exchange {
+final class Exchange extends Call {
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]+)</Code>");
   private static final int MAX_ERROR_BYTES = 4096;
 
@@ -34,13 +32,11 @@ final class Exchange {
   }
 
   final String name;
-  final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private final HttpMethod method;
   private final String query;
   private final Content content;
   private final long offset;
   private final int length;
-  private int status;
   private @Nullable String location;
   private String entityTag = "";
   private @Nullable Long storeEpochMillis;
@@ -101,19 +97,18 @@ final class Exchange {
     return request;
   }
 
-  ByteBuf content() {
-    return Unpooled.wrappedBuffer(content.bytes);
+  @Override
+  ByteBuffer content() {
+    return content.bytes;
   }
 
-  int contentBytes() {
-    return content.bytes.remaining();
-  }
-
-  boolean isUnanswered() {
-    return status == 0;
+  @Override
+  boolean isRead() {
+    return method.equals(HttpMethod.GET);
   }
 
   /** Throws if the server is about to send other bytes than those asked for. */
+  @Override
   void onHead(HttpResponse head) {
     status = head.status().code();
     location = head.headers().get(HttpHeaderNames.LOCATION);
@@ -127,6 +122,7 @@ final class Exchange {
     body = new byte[carriesRange() ? length : MAX_ERROR_BYTES];
   }
 
+  @Override
   void onBytes(ByteBuf bytes) {
     int count = Math.min(bytes.readableBytes(), body.length - receivedBytes);
     if (carriesRange() && count < bytes.readableBytes()) {
@@ -136,7 +132,7 @@ final class Exchange {
     receivedBytes += count;
   }
 
-  /** The store's time is passed on first, if it has refused the request's. */
+  @Override
   void onEnd(S3Errors errors, LongConsumer storeTime) {
     String answer = carriesRange() ? "" : new String(body, 0, receivedBytes, UTF_8);
     if (!isSuccess() || answer.contains("<Error>")) {
@@ -159,12 +155,8 @@ final class Exchange {
     return skewed || (status == 307 && location != null);
   }
 
-  boolean isSuccess() {
-    return status / 100 == 2;
-  }
-
   private boolean carriesRange() {
-    return isSuccess() && method.equals(HttpMethod.GET);
+    return isSuccess() && isRead();
   }
 
   private BlobException ignoredRange() {

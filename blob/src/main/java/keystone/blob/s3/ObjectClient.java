@@ -1,6 +1,7 @@
 package keystone.blob.s3;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -26,9 +27,11 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
+import keystone.blob.lease.Markers;
 import keystone.runtime.Loop;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.Security;
@@ -36,9 +39,13 @@ import keystone.wire.netty.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * GETs, PUTs and DELETEs to one S3 server, over kept-alive connections on one loop. Cold queries
- * and flushes make these by the thousand, and the SDK spends many times more CPU on each. A request
- * is tried once; its caller decides on retries and on how many are in flight.
+ * Requests to one S3 server, over kept-alive connections on one loop. Cold queries and flushes make
+ * these by the thousand, and the SDK spends many times more CPU on each. A request is tried once;
+ * its caller decides on retries and on how many are in flight.
+ *
+ * <p>A name may for a while lead to another store, and a connection would stay there. So each reads
+ * the endpoint's {@link Landmark} before its first request that is no read, and before it reports
+ * an object missing (B10).
  */
 final class ObjectClient {
   /** A body leaves in these, and each that has left shows that the upload is moving. */
@@ -56,6 +63,7 @@ final class ObjectClient {
   private final S3Dialect dialect;
   private final StoreAddresses addresses;
   private final S3Errors errors;
+  private final Landmark landmark;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private @Nullable SslContext tls;
 
@@ -68,23 +76,26 @@ final class ObjectClient {
       S3Settings settings,
       StoreAddresses addresses,
       S3Errors errors,
+      Landmark landmark,
       NettyLoop loop) {
+    this.landmark = landmark;
     this.dialect = settings.dialect();
     this.addresses = addresses;
     this.errors = errors;
     this.loop = loop;
     this.endpoint = endpoint;
-    int usualPort = S3Settings.asHttp(endpoint).getScheme().equals("https") ? 443 : 80;
-    this.port = endpoint.getPort() < 0 ? usualPort : endpoint.getPort();
-    this.host = endpoint.getHost() + (port == usualPort ? "" : ":" + port);
+    this.port = Route.portOf(endpoint);
+    this.host = endpoint.getHost() + (port == Route.usualPortOf(endpoint) ? "" : ":" + port);
     this.bucketPath = endpoint.getRawPath();
     this.signer = new Signer(settings.region());
   }
 
   /** On the loop. The time begins afresh whenever some of the request's body has left. */
-  void send(Exchange exchange, Keys keys, long timeoutMillis) {
-    Connection connection = idle.pollLast();
-    (connection == null ? new Connection() : connection).send(exchange, keys, timeoutMillis);
+  void send(Call call, Keys keys, long timeoutMillis) {
+    if (!call.result.isDone()) {
+      Connection connection = idle.pollLast();
+      (connection == null ? new Connection() : connection).send(call, keys, timeoutMillis);
+    }
   }
 
   private HttpRequest request(Exchange exchange, Keys keys) {
@@ -104,7 +115,13 @@ final class ObjectClient {
   private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Channel channel;
     private @Nullable InetSocketAddress address;
-    private @Nullable Exchange current;
+    private @Nullable Call current;
+
+    /** The read of the landmark, while the current call waits for it. */
+    private @Nullable Exchange proof;
+
+    private boolean proven;
+    private boolean doubted;
     private Loop.Timer timeout = () -> {};
     private Keys keys = new Keys("", "");
     private long timeoutMillis;
@@ -112,15 +129,23 @@ final class ObjectClient {
     private boolean reused;
     private boolean keepAlive;
 
-    void send(Exchange exchange, Keys signing, long limitMillis) {
+    private void begin(Call call, Keys signing, long limitMillis) {
       keys = signing;
-      current = exchange;
+      current = call;
+      if (call instanceof SdkCall) {
+        call.result.whenCompleteAsync((_, _) -> giveUp(call), loop);
+      }
       timeoutMillis = limitMillis;
       movedAtNanos = loop.nowNanos();
       timeout = loop.schedule(TimeUnit.MILLISECONDS.toNanos(limitMillis), this::checkTime);
+    }
+
+    void send(Call call, Keys signing, long limitMillis) {
+      begin(call, signing, limitMillis);
+      proof = call.isRead() ? null : newProof();
       reused = channel != null;
       if (channel != null) {
-        write(channel, exchange);
+        write(channel, call);
         return;
       }
       // Looking a name up blocks.
@@ -140,13 +165,31 @@ final class ObjectClient {
       if (leftNanos > 0) {
         timeout = loop.schedule(leftNanos, this::checkTime);
       } else {
+        giveUp(current);
+      }
+    }
+
+    private void giveUp(@Nullable Call call) {
+      if (current != null && current.equals(call)) {
         fail(new BlobException(Kind.TIMED_OUT, endpoint + " did not answer in time"));
       }
     }
 
-    private void write(Channel to, Exchange exchange) {
-      to.write(request(exchange, keys), to.voidPromise());
-      ByteBuf body = exchange.content();
+    private @Nullable Exchange newProof() {
+      String name = landmark.name();
+      return proven || name == null ? null : Exchange.get(name, 0, 1);
+    }
+
+    /** Writes the read of the landmark instead, if that is due. */
+    private void write(Channel to, Call call) {
+      Call next = proof == null ? call : proof;
+      to.write(
+          switch (next) {
+            case Exchange exchange -> request(exchange, keys);
+            case SdkCall signed -> signed.request();
+          },
+          to.voidPromise());
+      ByteBuf body = Unpooled.wrappedBuffer(next.content());
       while (body.readableBytes() > SLICE_BYTES) {
         to.write(new DefaultHttpContent(body.readRetainedSlice(SLICE_BYTES)))
             .addListener(_ -> movedAtNanos = loop.nowNanos());
@@ -203,30 +246,84 @@ final class ObjectClient {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-      Exchange exchange = current;
-      if (exchange == null || message.decoderResult().isFailure()) {
+      Call call = current;
+      if (call == null || message.decoderResult().isFailure()) {
         fail(new IOException("its answer was cut short or malformed"));
         return;
       }
+      Exchange asked = proof;
+      Call answered = asked == null ? call : asked;
       if (message instanceof HttpResponse head) {
-        exchange.onHead(head);
+        answered.onHead(head);
         // A server that refuses a PUT may not have read its body.
         keepAlive =
-            HttpUtil.isKeepAlive(head) && (exchange.isSuccess() || exchange.contentBytes() == 0);
+            HttpUtil.isKeepAlive(head)
+                && (answered.isSuccess() || !answered.content().hasRemaining());
       }
       if (message instanceof HttpContent bytes) {
-        exchange.onBytes(bytes.content());
+        answered.onBytes(bytes.content());
       }
       if (message instanceof LastHttpContent) {
-        current = null;
-        timeout.cancel();
-        if (keepAlive) {
-          idle.addLast(this);
+        movedAtNanos = loop.nowNanos();
+        proof = asked == null && keepAlive && call.isRead() && call.isDenied() ? newProof() : null;
+        if (asked != null) {
+          weigh(asked, call, context.channel());
+        } else if (proof != null) {
+          write(context.channel(), call);
         } else {
-          context.close();
+          release(context.channel());
+          end(call);
         }
-        exchange.onEnd(errors, storeMillis -> skewMillis = storeMillis - loop.epochMillis());
       }
+    }
+
+    /** Goes on with a call once the landmark has been asked for. Throttling is no evidence (B9). */
+    private void weigh(Exchange asked, Call call, Channel open) {
+      end(asked);
+      proven = !asked.result.isCompletedExceptionally();
+      doubted = asked.isDenied();
+      if (proven) {
+        landmark.found(asked.name);
+      }
+      // The lease must learn of a marker that is really gone.
+      boolean readsClaim =
+          call instanceof Exchange read && read.isRead() && Markers.isMarkerOrVote(read.name);
+      if (asked.status == 404 && landmark.wasFound() && !readsClaim) {
+        fail(
+            new BlobException(
+                Kind.UNAVAILABLE,
+                "the server that answers for %s lacks %s, so it may be another store"
+                    .formatted(endpoint, asked.name)));
+      } else if (call.isRead()) {
+        release(open);
+        end(call);
+      } else if (keepAlive) {
+        write(open, call);
+      } else {
+        release(open);
+        continueAtSameAddress(call);
+      }
+    }
+
+    /** For a server that takes one request on each connection. */
+    private void continueAtSameAddress(Call call) {
+      Connection next = new Connection();
+      next.begin(call, keys, timeoutMillis);
+      next.connect(Stream.ofNullable(address).iterator());
+    }
+
+    private void release(Channel open) {
+      current = null;
+      timeout.cancel();
+      if (keepAlive && !doubted) {
+        idle.addLast(this);
+      } else {
+        open.close();
+      }
+    }
+
+    private void end(Call call) {
+      call.onEnd(errors, storeMillis -> skewMillis = storeMillis - loop.epochMillis());
     }
 
     @Override
@@ -240,29 +337,27 @@ final class ObjectClient {
     }
 
     private void fail(Throwable cause) {
-      Exchange exchange = current;
+      Call call = current;
       current = null;
       timeout.cancel();
       idle.remove(this);
       if (channel != null) {
         channel.close();
       }
-      if (exchange == null) {
+      if (call == null) {
         return;
       }
       // A kept connection that has merely been closed says nothing of its address.
-      if (address != null
-          && exchange.isUnanswered()
-          && (!reused || cause instanceof BlobException)) {
+      if (address != null && call.isUnanswered() && (!reused || cause instanceof BlobException)) {
         addresses.failed(address);
       }
       if (cause instanceof BlobException) {
-        exchange.result.completeExceptionally(cause);
-      } else if (reused && exchange.isUnanswered() && !loop.eventLoop().isShuttingDown()) {
+        call.result.completeExceptionally(cause);
+      } else if (reused && call.isUnanswered() && !loop.eventLoop().isShuttingDown()) {
         // Servers close idle connections, and ours may not have heard yet.
-        new Connection().send(exchange, keys, timeoutMillis);
+        new Connection().send(call, keys, timeoutMillis);
       } else {
-        exchange.result.completeExceptionally(
+        call.result.completeExceptionally(
             new BlobException(Kind.UNAVAILABLE, "cannot reach " + endpoint + ": " + cause, cause));
       }
     }

@@ -53,6 +53,24 @@ final class Route {
         : home;
   }
 
+  /** What {@link #bucket} was when a request's URL was made from it. */
+  URI bucketOf(URI request) {
+    Detour latest = detour;
+    return latest != null && isSameServer(latest.bucket, request) ? latest.bucket : home;
+  }
+
+  private static boolean isSameServer(URI one, URI other) {
+    return one.getHost().equals(other.getHost()) && portOf(one) == portOf(other);
+  }
+
+  static int portOf(URI url) {
+    return url.getPort() < 0 ? usualPortOf(url) : url.getPort();
+  }
+
+  static int usualPortOf(URI url) {
+    return S3Settings.asHttp(url).getScheme().equals("https") ? 443 : 80;
+  }
+
   /**
    * Follows the redirect of a request for an object, or with an empty name for the bucket.
    *

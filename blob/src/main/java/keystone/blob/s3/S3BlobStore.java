@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,6 +24,7 @@ import keystone.blob.Priority;
 import keystone.blob.Retries;
 import keystone.blob.Urgency;
 import keystone.blob.WriteGuard;
+import keystone.blob.lease.Markers;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.storage.BucketResidue;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +34,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * A bucket on one or several S3 servers. It sends each request at once, whatever its priority. It
  * tries a read once, and anything else several times.
  *
- * <p>The frequent requests go through {@link ObjectClient}. Listings, and the start and end of an
- * upload in parts, go through the AWS SDK, which is slow to load: that happens on first use and on
+ * <p>All requests travel by an {@link ObjectClient}. Listings, and the start and end of an upload
+ * in parts, are made by the AWS SDK, which is slow to load: that happens on first use and on
  * another thread, so opening the store costs nothing.
  */
 public final class S3BlobStore implements BlobStore {
@@ -45,13 +48,33 @@ public final class S3BlobStore implements BlobStore {
   private final boolean ownsLoop;
   private final List<S3Errors> byEndpoint;
   private final List<GuardedEndpoint> guarded;
+  private final List<Landmark> landmarks;
   private final Map<URI, ObjectClient> objectClients = new HashMap<>();
+  private final Semaphore sdkSlots = new Semaphore(SdkClients.MAX_CONNECTIONS, true);
+
+  /** Where listings have shown the objects that are not on the endpoint of their name. */
+  private final Map<String, Integer> misplaced = new ConcurrentHashMap<>();
 
   private final Executor starter = task -> Thread.ofVirtual().name("s3-request").start(task);
 
   private @Nullable CompletableFuture<SdkClients> clients;
 
   S3BlobStore(S3Settings settings, NettyLoop loop, boolean ownsLoop, StoreAddresses addresses) {
+    this(
+        settings,
+        loop,
+        ownsLoop,
+        addresses,
+        settings.endpoints().stream().map(_ -> new Landmark()).toList());
+  }
+
+  private S3BlobStore(
+      S3Settings settings,
+      NettyLoop loop,
+      boolean ownsLoop,
+      StoreAddresses addresses,
+      List<Landmark> landmarks) {
+    this.landmarks = landmarks;
     this.addresses = addresses;
     this.loop = loop;
     this.ownsLoop = ownsLoop;
@@ -82,7 +105,7 @@ public final class S3BlobStore implements BlobStore {
       return CompletableFuture.completedFuture(new byte[0]);
     }
     long timeoutMillis = urgency.hasTimeout() ? urgency.timeoutMillis() : timeoutMillisFor(length);
-    return send(Exchange.get(name, offset, length), timeoutMillis, 0);
+    return send(endpointOf(name), Exchange.get(name, offset, length), timeoutMillis, 0);
   }
 
   @Override
@@ -103,8 +126,18 @@ public final class S3BlobStore implements BlobStore {
 
   @Override
   public CompletableFuture<Void> delete(String name) {
+    Integer elsewhere = misplaced.get(name);
+    CompletableFuture<Void> atHome = delete(endpointOf(name), name);
+    return elsewhere == null
+        ? atHome
+        : atHome.thenCompose(_ -> delete(elsewhere, name)).thenRun(() -> misplaced.remove(name));
+  }
+
+  private CompletableFuture<Void> delete(int endpoint, String name) {
     return Retries.of(() ->
-            guardedFor(name).delete(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)))
+            guarded
+                .get(endpoint)
+                .delete(() -> send(endpoint, Exchange.delete(name), timeoutMillisFor(0), 0)))
         .handle((_, failure) -> {
           // S3 answers 204 for an object that is not there, and some other stores 404.
           if (failure != null && BlobException.of(failure).kind() != BlobException.Kind.MISSING) {
@@ -122,13 +155,26 @@ public final class S3BlobStore implements BlobStore {
             .mapToObj(index -> list(sdk(index), prefix, null, new ArrayList<>()))
             .toList();
     return CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> {
-          // Two endpoints may be addresses of one store.
-          Map<String, BlobInfo> byName = new TreeMap<>();
-          listings.forEach(
-              listing -> listing.join().forEach(object -> byName.put(object.name(), object)));
-          return List.copyOf(byName.values());
-        });
+        .thenApply(_ -> merge(listings.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /** Two endpoints may be addresses of one store, and so list the same objects. */
+  private List<BlobInfo> merge(List<List<BlobInfo>> listings) {
+    Map<String, BlobInfo> byName = new TreeMap<>();
+    Map<String, Integer> elsewhere = new HashMap<>();
+    for (int at = 0; at < listings.size(); at++) {
+      for (BlobInfo object : listings.get(at)) {
+        if (endpointOf(object.name()) == at) {
+          byName.put(object.name(), object);
+          elsewhere.remove(object.name());
+        } else if (byName.putIfAbsent(object.name(), object) == null
+            && !Markers.isMarkerOrVote(object.name())) {
+          elsewhere.put(object.name(), at);
+        }
+      }
+    }
+    misplaced.putAll(elsewhere);
+    return List.copyOf(byName.values());
   }
 
   @Override
@@ -138,9 +184,21 @@ public final class S3BlobStore implements BlobStore {
 
   @Override
   public List<Endpoint> endpoints() {
-    return settings.endpoints().stream()
-        .map(at -> new Endpoint(settings.bucket(), at.toString(), open(settings.onlyAt(at), loop)))
-        .toList();
+    return IntStream.range(0, settings.endpoints().size()).mapToObj(this::endpoint).toList();
+  }
+
+  private Endpoint endpoint(int position) {
+    URI at = settings.endpoints().get(position);
+    return new Endpoint(
+        settings.bucket(),
+        at.toString(),
+        new S3BlobStore(
+            settings.onlyAt(at), loop, false, addresses, List.of(landmarks.get(position))));
+  }
+
+  @Override
+  public void recognizeBy(String name) {
+    landmarks.get(endpointOf(name)).propose(name);
   }
 
   @Override
@@ -184,30 +242,36 @@ public final class S3BlobStore implements BlobStore {
   private CompletableFuture<byte[]> store(
       Exchange put,
       Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> guard) {
-    UploadTimeout timeout = new UploadTimeout(put.contentBytes(), () -> get(put.name, 0, 1, PROBE));
-    return Retries.of(
-        () -> timeout.attempt(millis -> guard.apply(() -> send(put.again(), millis, 0))));
+    UploadTimeout timeout = new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE));
+    return Retries.of(() ->
+        timeout.attempt(
+            millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))));
   }
 
-  private CompletableFuture<byte[]> send(Exchange exchange, long timeoutMillis, int redirects) {
+  private CompletableFuture<byte[]> send(
+      int endpoint, Exchange exchange, long timeoutMillis, int redirects) {
+    carry(endpoint, byEndpoint.get(endpoint).route().bucket(), exchange, timeoutMillis);
+    return exchange.result.exceptionallyCompose(failure ->
+        exchange.isWorthRepeating()
+                && redirects < MAX_REDIRECTS
+                && BlobException.of(failure).retryable()
+            ? send(endpoint, exchange.again(), timeoutMillis, redirects + 1)
+            : exchange.result);
+  }
+
+  private void carry(int endpoint, URI bucket, Call call, long timeoutMillis) {
     settings
         .credentials()
         .current(loop.epochMillis())
         .whenCompleteAsync(
             (keys, failure) -> {
               if (failure == null) {
-                objectClient(exchange.name).send(exchange, keys, timeoutMillis);
+                objectClient(endpoint, bucket).send(call, keys, timeoutMillis);
               } else {
-                exchange.result.completeExceptionally(BlobException.of(failure));
+                call.result.completeExceptionally(BlobException.of(failure));
               }
             },
             loop);
-    return exchange.result.exceptionallyCompose(failure ->
-        exchange.isWorthRepeating()
-                && redirects < MAX_REDIRECTS
-                && BlobException.of(failure).retryable()
-            ? send(exchange.again(), timeoutMillis, redirects + 1)
-            : exchange.result);
   }
 
   /** A request is lost if it moves less than about 16 KB a second. */
@@ -215,10 +279,12 @@ public final class S3BlobStore implements BlobStore {
     return 15_000L + bytes / 16;
   }
 
-  private ObjectClient objectClient(String name) {
-    S3Errors errors = byEndpoint.get(endpointOf(name));
+  private ObjectClient objectClient(int endpoint, URI bucket) {
     return objectClients.computeIfAbsent(
-        errors.route().bucket(), at -> new ObjectClient(at, settings, addresses, errors, loop));
+        bucket,
+        at ->
+            new ObjectClient(
+                at, settings, addresses, byEndpoint.get(endpoint), landmarks.get(endpoint), loop));
   }
 
   private GuardedEndpoint guardedFor(String name) {
@@ -229,11 +295,24 @@ public final class S3BlobStore implements BlobStore {
     return Endpoint.indexOf(name, settings.endpoints().size());
   }
 
+  /** The SDK has shorter limits of its own. */
+  private SdkTransport transport(int endpoint) {
+    return new SdkTransport(
+        sdkSlots,
+        (url, call) ->
+            carry(
+                endpoint,
+                byEndpoint.get(endpoint).route().bucketOf(url),
+                call,
+                2 * S3Upload.LONGEST_JOIN.toMillis()));
+  }
+
   private synchronized SdkCaller sdk(int endpoint) {
     if (clients == null) {
       List<Route> routes = byEndpoint.stream().map(S3Errors::route).toList();
       clients =
-          CompletableFuture.supplyAsync(() -> new SdkClients(settings, routes, addresses), starter);
+          CompletableFuture.supplyAsync(
+              () -> new SdkClients(settings, routes, this::transport), starter);
     }
     return new SdkCaller(
         clients.thenApply(loaded -> loaded.forEndpoint(endpoint)),

@@ -22,7 +22,7 @@ import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 /** A multipart upload. Its parts travel side by side. */
 final class S3Upload implements BlobUpload {
   /** A store may take minutes to join the parts. */
-  private static final Duration LONGEST_JOIN = Duration.ofMinutes(5);
+  static final Duration LONGEST_JOIN = Duration.ofMinutes(5);
 
   private static final Duration USUAL_JOIN = Duration.ofMillis(UploadTimeout.FIRST_MILLIS);
 

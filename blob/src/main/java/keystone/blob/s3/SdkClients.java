@@ -1,9 +1,9 @@
 package keystone.blob.s3;
 
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
@@ -28,39 +28,39 @@ import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
 /**
- * The AWS SDK's client for each endpoint, over one connection pool. Everything that the SDK would
- * otherwise look up in profiles, the environment or a metadata service is set here.
+ * The AWS SDK's client for each endpoint. Everything that the SDK would otherwise look up in
+ * profiles, the environment or a metadata service is set here.
  */
 public final class SdkClients implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 256;
-  private static final int MAX_WAITING_REQUESTS = 65_536;
+  static final int MAX_CONNECTIONS = 256;
   private static final Duration SMALL_REQUEST_TIMEOUT = Duration.ofSeconds(45);
 
-  private final SdkAsyncHttpClient http;
+  private final List<SdkAsyncHttpClient> transports;
   private final List<S3AsyncClient> clients;
 
+  /** Makes clients with the SDK's own connections, for tools and comparisons. */
   public SdkClients(S3Settings settings) {
     this(
         settings,
         settings.endpoints().stream()
             .map(at -> new Route(at, settings.bucket(), settings.dialect().addressing()))
             .toList(),
-        new StoreAddresses());
+        _ -> ownPool(settings));
   }
 
-  SdkClients(S3Settings settings, List<Route> routes, StoreAddresses addresses) {
+  SdkClients(S3Settings settings, List<Route> routes, IntFunction<SdkAsyncHttpClient> transport) {
+    transports = IntStream.range(0, routes.size()).mapToObj(transport).toList();
+    clients =
+        IntStream.range(0, routes.size())
+            .mapToObj(at -> build(settings, at, routes.get(at)))
+            .toList();
+  }
+
+  private static SdkAsyncHttpClient ownPool(S3Settings settings) {
     NettyNioAsyncHttpClient.Builder pool =
         NettyNioAsyncHttpClient.builder()
-            .eventLoopGroupBuilder(
-                SdkEventLoopGroup.builder()
-                    .numberOfThreads(2)
-                    .channelFactory(() -> addresses.steer(new NioSocketChannel())))
+            .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(2))
             .maxConcurrency(MAX_CONNECTIONS)
-            .maxPendingConnectionAcquires(MAX_WAITING_REQUESTS)
-            .connectionAcquisitionTimeout(Duration.ofMinutes(5))
-            // These would cut a long completion short. Each attempt has its own limit.
-            .readTimeout(Duration.ZERO)
-            .writeTimeout(Duration.ZERO)
             .proxyConfiguration(
                 ProxyConfiguration.builder()
                     .useSystemPropertyValues(false)
@@ -71,11 +71,7 @@ public final class SdkClients implements AutoCloseable {
       pool.tlsKeyManagersProvider(() -> new KeyManager[] {member.keys()})
           .tlsTrustManagersProvider(() -> new TrustManager[] {member.trust()});
     }
-    http = pool.build();
-    clients =
-        IntStream.range(0, routes.size())
-            .mapToObj(at -> build(settings, settings.endpoints().get(at), routes.get(at)))
-            .toList();
+    return pool.build();
   }
 
   public S3AsyncClient forEndpoint(int index) {
@@ -85,13 +81,13 @@ public final class SdkClients implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(S3AsyncClient::close);
-    http.close();
+    transports.forEach(SdkAsyncHttpClient::close);
   }
 
-  private S3AsyncClient build(S3Settings settings, URI endpoint, Route route) {
+  private S3AsyncClient build(S3Settings settings, int position, Route route) {
     return S3AsyncClient.builder()
-        .httpClient(http)
-        .endpointOverride(S3Settings.asHttp(endpoint))
+        .httpClient(transports.get(position))
+        .endpointOverride(S3Settings.asHttp(settings.endpoints().get(position)))
         .endpointProvider(following(route))
         .forcePathStyle(true)
         .region(Region.of(settings.region()))

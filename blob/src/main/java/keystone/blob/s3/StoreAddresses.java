@@ -1,12 +1,7 @@
 package keystone.blob.s3;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,34 +47,5 @@ final class StoreAddresses {
 
   synchronized void failed(InetSocketAddress address) {
     failedAtNanos.put(address, System.nanoTime());
-  }
-
-  /** Has one of the SDK's channels connect by this choice, and not to the name's first address. */
-  Channel steer(Channel channel) {
-    channel.pipeline().addFirst(new Steering());
-    return channel;
-  }
-
-  private final class Steering extends ChannelOutboundHandlerAdapter {
-    @Override
-    public void connect(
-        ChannelHandlerContext context,
-        SocketAddress remote,
-        SocketAddress local,
-        ChannelPromise promise)
-        throws UnknownHostException {
-      InetSocketAddress first = (InetSocketAddress) remote;
-      InetSocketAddress chosen = lookUp(first.getHostString(), first.getPort()).getFirst();
-      context
-          .connect(chosen, local)
-          .addListener(connected -> {
-            if (connected.isSuccess()) {
-              promise.trySuccess();
-            } else {
-              failed(chosen);
-              promise.tryFailure(connected.cause());
-            }
-          });
-    }
   }
 }

@@ -38,13 +38,17 @@ final class EndpointList implements AutoCloseable {
 
   /** Returns whether the bucket has recorded its list, and throws if that is another. */
   boolean check() {
-    List<Set<String>> found = list(FOLDER);
     List<String> lists =
-        found.stream()
+        list(FOLDER).stream()
             .flatMap(Set::stream)
             .filter(name -> name.matches(FOLDER + "[0-9a-f]+"))
             .distinct()
             .toList();
+    if (lists.isEmpty()) {
+      return false;
+    }
+    // Places are written first, so only a listing that begins after a list is seen must show them.
+    List<Set<String>> found = list(FOLDER);
     for (String list : lists) {
       for (int position = 0; position < endpoints.size(); position++) {
         if (!found.get(position).contains(place(list, position))) {
@@ -54,7 +58,14 @@ final class EndpointList implements AutoCloseable {
         }
       }
     }
-    return !lists.isEmpty();
+    recognizeBy(lists.getFirst());
+    return true;
+  }
+
+  private void recognizeBy(String list) {
+    for (int position = 0; position < endpoints.size(); position++) {
+      endpoints.get(position).store().recognizeBy(place(list, position));
+    }
   }
 
   /** Records the list, unless what release 0.3.0 has left in the bucket speaks against it. */
@@ -71,6 +82,7 @@ final class EndpointList implements AutoCloseable {
     }
     String list = FOLDER + Long.toHexString(new SecureRandom().nextLong());
     putOnEach(position -> place(list, position));
+    recognizeBy(list);
     putOnEach(_ -> list);
   }
 
