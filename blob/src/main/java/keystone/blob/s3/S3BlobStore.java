@@ -242,7 +242,8 @@ public final class S3BlobStore implements BlobStore {
   private CompletableFuture<byte[]> store(
       Exchange put,
       Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> guard) {
-    UploadTimeout timeout = new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE));
+    UploadTimeout timeout =
+        new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE));
     return Retries.of(() ->
         timeout.attempt(
             millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))));

@@ -1,16 +1,15 @@
 package keystone.bulk.backup;
 
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
-import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
@@ -24,6 +23,7 @@ import keystone.store.history.HistoryLayout;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
 import keystone.store.history.StoredHistory;
+import keystone.store.history.UnfinishedRestores;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
@@ -81,7 +81,7 @@ public final class HistoryRestore implements AutoCloseable {
     }
     Adoption adoption = begin(session, target, point, now, ignoreItsTime);
     BlobStore both = new Joined(source, target, own);
-    List<List<SegmentRef>> replayed = replay(point, both, adoption);
+    List<List<SegmentRef>> replayed = replay(point, both, adoption::prefix);
     Staging staging = adoption.staging();
     int count = session.call(Administration::partitionCount);
     List<List<SegmentRef>> segments;
@@ -158,15 +158,13 @@ public final class HistoryRestore implements AutoCloseable {
     if (!unchecked && point.version() != first.version()) {
       readThroughIfBackup(point);
     }
-    List<List<SegmentRef>> segments = replay(point, source, adoption);
+    String tag = UnfinishedRestores.inPlaceOf(point.layout().clusterId());
+    List<List<SegmentRef>> segments =
+        replay(point, source, partition -> adoption.prefix(partition) + tag);
     // Until it has the schema, the cluster may yet be given another graph, and is no heir.
     Runnable becomeHeir =
         () -> {
-          for (long earlier : family) {
-            Copies.await(
-                source.put(
-                    HistoryLayout.heir(own, earlier), ByteBuffer.allocate(1), Priority.DURABILITY));
-          }
+          recordAsHeir(own, family);
           inherit(session, List.of());
         };
     // It inherits only after the attach, or a cluster whose restore had failed would in time delete
@@ -187,6 +185,21 @@ public final class HistoryRestore implements AutoCloseable {
         point.catalog().withoutCommonValues(),
         point.nextId(),
         segments);
+  }
+
+  /** Each of two restores writes before it reads, so at least one sees the other (K13). */
+  private void recordAsHeir(long own, List<Long> takenOver) {
+    List<String> records =
+        takenOver.stream().map(earlier -> HistoryLayout.heir(own, earlier)).toList();
+    records.forEach(name -> Adoption.mark(source, name));
+    for (long other : onFiber(() -> new StoredHistory(source).family(own))) {
+      if (other != own && !takenOver.contains(other)) {
+        records.forEach(name -> Copies.await(source.delete(name)));
+        throw new BulkException(
+            "another restore in place has meanwhile given that graph to the cluster %016x. Use that cluster if its restore has succeeded. Running this command again may take the bucket from it."
+                .formatted(other));
+      }
+    }
   }
 
   private static void inherit(ClusterSession session, List<Long> clusters) {
@@ -242,7 +255,8 @@ public final class HistoryRestore implements AutoCloseable {
         progress);
   }
 
-  private List<List<SegmentRef>> replay(RestorePoint point, BlobStore blobs, Adoption adoption) {
+  private List<List<SegmentRef>> replay(
+      RestorePoint point, BlobStore blobs, IntFunction<String> prefixes) {
     List<Manifest> manifests =
         onFiber(() ->
             Replay.run(
@@ -251,7 +265,7 @@ public final class HistoryRestore implements AutoCloseable {
                 loops.all(),
                 RestoreLoops.SETTINGS,
                 _ -> true,
-                adoption::prefix,
+                prefixes,
                 share -> progress.update("Replaying", share)));
     return Adoption.segmentsOf(manifests, point.catalog());
   }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
@@ -221,6 +222,47 @@ final class BucketBackupTest {
       first.backUp(both, null, ALL);
       assertThat(first.check(both, "monday")).isEqualTo(made);
     }
+  }
+
+  @Test
+  void aListThatIsRecordedBetweenTwoListingsIsNotTakenForAnother() {
+    MemoryBlobStore other = new MemoryBlobStore(Runnable::run);
+    BlobStore slow =
+        new ForwardingBlobStore(other) {
+          @Override
+          public CompletableFuture<List<BlobInfo>> list(String prefix) {
+            BucketBackupTest.this.put("history/endpoints/a-0-of-2", new byte[1]);
+            Stream.of("history/endpoints/a-1-of-2", "history/endpoints/a")
+                .forEach(name -> put(name, ByteBuffer.allocate(1), Priority.DURABILITY).join());
+            return super.list(prefix);
+          }
+        };
+    BlobStore both =
+        new ForwardingBlobStore(vault) {
+          @Override
+          public List<Endpoint> endpoints() {
+            return List.of(new Endpoint("vault", "one", vault), new Endpoint("vault", "two", slow));
+          }
+        };
+
+    try (EndpointList endpoints = new EndpointList(both)) {
+      assertThat(endpoints.check()).isTrue();
+    }
+  }
+
+  @Test
+  void aDamagedDescriptionBlocksOnlyTheNamesThatItMayHave() {
+    long monday = first.holding(1).backUp(vault, "monday", ALL).version();
+    first.holding(2).backUp(vault, null, ALL);
+    List<String> earlier = List.copyOf(vault.names());
+    first.holding(3).backUp(vault, "tuesday", ALL);
+    List.copyOf(vault.names()).stream()
+        .filter(name -> name.startsWith(DESCRIPTION) && !earlier.contains(name))
+        .forEach(name -> put(name, new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9}));
+
+    assertThat(first.check(vault, "monday")).isEqualTo(monday);
+    assertThatThrownBy(() -> first.check(vault, "tuesday")).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> first.check(vault, "")).hasMessageContaining("damaged");
   }
 
   private static BlobStore open(BlobServer... servers) {

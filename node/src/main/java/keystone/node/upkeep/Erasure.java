@@ -1,5 +1,6 @@
 package keystone.node.upkeep;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import keystone.node.replica.NodeParts;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Strays;
+import keystone.store.history.UnfinishedRestores;
 import keystone.store.job.ExpiredRows;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.BucketLayout;
@@ -119,6 +121,14 @@ public final class Erasure {
       jobs.flushThrough(version);
       primaries.forEach(jobs.sweeps()::later);
       primaries.forEach(primary -> imports.request(primary, _ -> {}));
+      if (primaries.get(0) != null && !jobs.sweeps().bounds().released().isEmpty()) {
+        Fiber.submit(node.loop(), this::sweepUnfinishedRestores)
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                LOG.warn("Could not look for the uploads of unfinished restores", failure);
+              }
+            });
+      }
       scrub();
     }
     round = now;
@@ -259,16 +269,31 @@ public final class Erasure {
                             || bounds.released().contains(BucketLayout.clusterOf(name)))
                         && !Markers.isMarkerOrVote(name)
                         && !name.startsWith(HistoryLayout.NOTICES)));
+    List<String> kept = new ArrayList<>(ofStore.kept());
     SortedSet<String> strays =
         bounds.inheritedAt() == 0 ? new TreeSet<>() : new Strays(blobs, own).unnamed();
-    if (strays.isEmpty()) {
-      return ofStore;
+    if (!strays.isEmpty()) {
+      kept.add(
+          "The bucket has %d objects that may be left from this cluster's restore in place, such as %s. The cluster does not own their folders. See 'What the store keeps' in docs/erasure.md."
+              .formatted(strays.size(), strays.first()));
     }
-    String finding =
-        "The bucket has %d objects that may be left from this cluster's restore in place, such as %s. The cluster does not own their folders. See 'What the store keeps' in docs/erasure.md."
-            .formatted(strays.size(), strays.first());
-    return new BucketResidue(
-        Stream.concat(ofStore.kept().stream(), Stream.of(finding)).toList(), ofStore.unknown());
+    List<String> unfinished = sweepUnfinishedRestores();
+    if (!unfinished.isEmpty()) {
+      kept.add(
+          "The bucket has %d objects of unfinished restores into other clusters, such as %s. They may be copies of this graph. Finish each restore, or discard its cluster and delete that one's folders."
+              .formatted(unfinished.size(), unfinished.getFirst()));
+    }
+    return new BucketResidue(kept, ofStore.unknown());
+  }
+
+  /** Returns the uploads that are not this cluster's to delete (K13). Call it on a fiber. */
+  private List<String> sweepUnfinishedRestores() {
+    UnfinishedRestores found =
+        UnfinishedRestores.find(
+            blobs, agent.image().clusterId(), jobs.sweeps().bounds().released());
+    CompletableFuture<List<String>> left = new CompletableFuture<>();
+    garbage.addFromAnyFolder(found.superseded(), () -> left.complete(found.others()));
+    return Fiber.await(left);
   }
 
   private void startSweep(Progress asked, int partition) {

@@ -144,7 +144,11 @@ public final class Garbage {
   }
 
   void add(Collection<String> unused, Runnable onAllDeleted) {
-    List<String> names = unused.stream().filter(mayDelete).toList();
+    addFromAnyFolder(unused.stream().filter(mayDelete).toList(), onAllDeleted);
+  }
+
+  /** For objects that no cluster can use, even the one in whose folder they are (K13). */
+  void addFromAnyFolder(List<String> names, Runnable onAllDeleted) {
     long dueNanos = loop.nowNanos() + graceNanos;
     int[] left = {names.size()};
     Runnable onDeleted =

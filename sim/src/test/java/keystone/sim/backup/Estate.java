@@ -73,6 +73,11 @@ final class Estate {
     }
   }
 
+  /** Holds the calling command up while the operator does something else. */
+  void meanwhile(Runnable work) {
+    CompletableFuture.runAsync(work, fromCommands::add).join();
+  }
+
   /** A process's loop, to which any thread may hand tasks. */
   Loop shared(SimProcess process) {
     return new Loop() {

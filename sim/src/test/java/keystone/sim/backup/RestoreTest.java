@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
@@ -262,6 +263,60 @@ final class RestoreTest {
     assertThat(target.catalog().user("root")).isNotNull();
   }
 
+  @Test
+  void anHeirErasesWhatADiscardedClustersRestoreHadReplayed() {
+    dieBefore("history/heirs/.*");
+    target.lose();
+    assertThat(uploadsOfTarget()).isNotEmpty();
+    Site heir = new Site(estate, 3, bucket);
+    heir.restoreInPlace(bucket, latest);
+
+    assertThat(heir.erase()).isEqualTo(BucketResidue.NONE);
+
+    assertThat(uploadsOfTarget()).isEmpty();
+    assertThat(heir.missingObjects()).isEmpty();
+  }
+
+  @Test
+  void anErasureReportsAnUnfinishedCopyAndLeavesItToGoOn() {
+    BlobStore fatal = fatalAt("history/restores/.*/from-.*");
+    assertThatThrownBy(() -> target.restoreByCopy(bucket, fatal, latest)).hasMessage("killed");
+    target.lose();
+
+    assertThat(source.erase().kept())
+        .singleElement()
+        .asString()
+        .contains("%016x".formatted(target.id()));
+    assertThat(uploadsOfTarget()).isNotEmpty();
+  }
+
+  @Test
+  void ofTwoOverlappingRestoresInPlaceOnlyOneGetsTheObjects() {
+    Site rival = new Site(estate, 3, bucket);
+    AtomicBoolean overtaken = new AtomicBoolean();
+    BlobStore slow =
+        before(
+            "history/restores/.*/from-.*",
+            () -> {
+              if (!overtaken.getAndSet(true)) {
+                estate.meanwhile(() -> rival.restoreInPlace(bucket, latest));
+              }
+            });
+
+    assertThatThrownBy(() -> target.restoreInPlace(slow, latest))
+        .hasMessageContaining("another restore in place");
+
+    assertThat(target.history().inheritance().clusters()).isEmpty();
+    assertThat(rival.erase()).isEqualTo(BucketResidue.NONE);
+    assertThat(rival.run(NAMES)).containsExactly("Ada");
+  }
+
+  private List<String> uploadsOfTarget() {
+    return bucket.names().stream()
+        .filter(name -> BucketLayout.isOfGraph(name) && BucketLayout.isOfCluster(name, target.id()))
+        .toList();
+  }
+
   private void dieBefore(String upload) {
     dieBefore(upload, latest);
   }
@@ -271,11 +326,19 @@ final class RestoreTest {
   }
 
   private BlobStore fatalAt(String upload) {
+    return before(
+        upload,
+        () -> {
+          throw new IllegalStateException("killed");
+        });
+  }
+
+  private BlobStore before(String upload, Runnable event) {
     return new ForwardingBlobStore(bucket) {
       @Override
       public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
         if (name.matches(upload)) {
-          throw new IllegalStateException("killed");
+          event.run();
         }
         return super.put(name, content, priority);
       }

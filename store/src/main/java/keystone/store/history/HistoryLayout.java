@@ -37,6 +37,7 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   static final String CHECKPOINTS = "history/checkpoints/";
   static final String HEIRS = "history/heirs/";
+  static final String RESTORES = "history/restores/";
 
   private static final String REMOVALS = NOTICES + "removal-";
   private static final int CHANGE_FOLDERS = 16;
@@ -159,7 +160,7 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
   }
 
   String restoreFolder() {
-    return "history/restores/" + folder();
+    return RESTORES + folder();
   }
 
   private String changeFolder(int digit) {

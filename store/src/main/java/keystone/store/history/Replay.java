@@ -131,7 +131,7 @@ public final class Replay {
         .min();
   }
 
-  private static boolean isRestored(String name, long cluster) {
+  static boolean isRestored(String name, long cluster) {
     return !BucketLayout.isOfCluster(name, cluster)
         || (BucketLayout.isImported(name) ? name.contains("-" + TAG) : BucketLayout.isStaged(name));
   }

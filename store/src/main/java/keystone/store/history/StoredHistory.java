@@ -167,12 +167,31 @@ public final class StoredHistory {
         .max();
   }
 
-  /** The latest checkpoint of that name. */
+  /**
+   * The latest checkpoint of that name. It throws if that may be one whose description is damaged.
+   * Within an owner epoch, only unnamed backups share a name.
+   */
   public Optional<RestorePoint> named(long cluster, String name) {
-    return checkpointsOf(cluster).reversed().stream()
-        .map(entry -> new RestorePoint.Builder(entry.layout(), describe(entry)).build())
-        .filter(point -> point.checkpoint().name().equals(name))
-        .findFirst();
+    FormatException damage = null;
+    HistoryLayout ofDamage = null;
+    for (Entry entry : checkpointsOf(cluster).reversed()) {
+      if (damage != null && (name.equals(Description.BACKUP) || !entry.layout().equals(ofDamage))) {
+        break;
+      }
+      try {
+        Description found = describe(entry);
+        if (found.name().equals(name)) {
+          return Optional.of(new RestorePoint.Builder(entry.layout(), found).build());
+        }
+      } catch (FormatException e) {
+        damage = e;
+        ofDamage = entry.layout();
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+    return Optional.empty();
   }
 
   /**
