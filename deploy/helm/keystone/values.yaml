@@ -47,7 +47,7 @@ storage:
   nodesPerZone: 2
   cores: 4
   memory: 16Gi
-  # The disk must hold the cache and 2 GiB of log.
+  # The disk must hold the cache and 3 GiB of log and swapped writes.
   disk: 120Gi
   diskCache: 100g
   storageClass: ""

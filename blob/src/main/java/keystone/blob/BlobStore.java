@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import keystone.wire.storage.BucketResidue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Named, immutable objects. A name is written once and never reused, so any copy of an object's
@@ -64,8 +65,9 @@ public interface BlobStore extends AutoCloseable {
   /**
    * Names an object that no other endpoint has, by which connections are to recognize this one
    * (B10). Call it on the store of one of the {@link #endpoints}. It holds for the whole store too.
+   * Null ends that.
    */
-  default void recognizeBy(String name) {}
+  default void recognizeBy(@Nullable String name) {}
 
   /** The servers that hold the objects, in order. */
   default List<Endpoint> endpoints() {

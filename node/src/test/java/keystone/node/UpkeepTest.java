@@ -22,6 +22,8 @@ import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentWriter;
 import keystone.wire.storage.Prepare;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flushes, merges, log cutting and garbage collection keep every resource bounded. */
 final class UpkeepTest {
@@ -180,13 +182,23 @@ final class UpkeepTest {
     assertThat(cluster.objects()).containsExactly(prefix + "0").isEqualTo(needed(cluster));
   }
 
-  @Test
-  void aLoneWriteReachesTheBucketWithinFiveMinutesAndAnIdlePartitionIsLeftAlone() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneWriteReachesTheBucketWithinFiveMinutesAndAnIdlePartitionIsLeftAlone(
+      boolean aNodeIsDown) {
     SimCluster cluster = new SimCluster(11, 3, 2, NodeSettings.withMemory(64 << 20));
     TestClient client = cluster.newClient();
     VertexId vertex = VertexId.of(1, 1);
     Change put = new Change.PutVertex(vertex, PropertyMap.EMPTY);
     long version = client.await(client.write(Map.of(vertex.partition(2), List.of(put))));
+    if (aNodeIsDown) {
+      cluster.machines.stream()
+          .filter(each -> !each.equals(cluster.primaryOf(0)) && !each.equals(cluster.primaryOf(1)))
+          .findFirst()
+          .orElseThrow()
+          .process
+          .kill();
+    }
 
     cluster.runFor(302_000);
 

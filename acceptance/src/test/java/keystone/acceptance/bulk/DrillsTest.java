@@ -70,7 +70,7 @@ final class DrillsTest {
       assertThat(cluster.run("backup", to, "--name=monday", "--workers=1000000").succeeded().out())
           .contains("objects to go");
       assertThat(wider.run("restore", "--to-checkpoint=backup:monday").err())
-          .contains("no other cluster's history");
+          .contains("only an unfinished backup");
       cluster.run("backup", to, "--name=monday", "--workers=2", "--worker=0").succeeded();
       assertThat(
               cluster
@@ -89,7 +89,10 @@ final class DrillsTest {
       BlobInfo object = objects(bucket, ".*/p2/.*\\.seg").getLast();
       byte[] bytes =
           bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.DURABILITY).join();
-      // A missing object would be noticed before anything is staged.
+      bucket.delete(object.name()).join();
+      assertThat(wider.run("restore", "--to-time=latest").err())
+          .contains("lacks the object " + object.name());
+      // That was noticed before anything was staged, and damage is not.
       bucket.put(object.name(), ByteBuffer.allocate(bytes.length), Priority.DURABILITY).join();
       assertThat(wider.run("restore", "--to-time=latest").exitCode()).isNotZero();
       List<BlobInfo> receipts = objects(bucket, ".*-made");

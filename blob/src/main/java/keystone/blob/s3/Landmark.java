@@ -1,5 +1,6 @@
 package keystone.blob.s3;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,25 +9,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class Landmark {
   private volatile @Nullable String name;
-  private volatile boolean found;
+  private boolean found;
 
   /** Null while nobody has named one. */
   @Nullable String name() {
     return name;
   }
 
-  /** One that has been found stays. */
-  synchronized void propose(String object) {
-    name = found ? name : object;
+  synchronized void propose(@Nullable String object) {
+    found = found && Objects.equals(object, name);
+    name = object;
   }
 
   synchronized void found(String object) {
-    name = object;
-    found = true;
+    found = found || object.equals(name);
   }
 
   /** Until then it may be yet to be written, so its absence proves nothing. */
-  boolean wasFound() {
+  synchronized boolean wasFound() {
     return found;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.lease.Markers;
@@ -65,10 +66,17 @@ record BucketPruning(BlobStore bucket, Progress progress) {
     }
     Map<Entry, Notice> underWay = before.unfinished();
     List<Checkpoint> listed = cluster.checkpoints();
+    // A run drops its checkpoint after it has written its description, so this comes second.
+    Set<String> finished =
+        Copies.await(bucket.list(new HistoryLayout(source.clusterId(), 0).descriptionFolder()))
+            .stream()
+            .map(description -> HistoryLayout.planOf(description.name()))
+            .collect(Collectors.toSet());
     before
         .unfinished()
         .forEach((plan, notice) -> {
           if (plan.layout().clusterId() == source.clusterId()
+              && !finished.contains(plan.object().name())
               && listed.stream().noneMatch(plan::isOf)) {
             underWay.remove(plan);
             givenUp.add(plan.object().name());

@@ -38,6 +38,8 @@ final class EndpointList implements AutoCloseable {
 
   /** Returns whether the bucket has recorded its list, and throws if that is another. */
   boolean check() {
+    // What an earlier check found must not decide this one.
+    endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null));
     List<String> lists =
         list(FOLDER).stream()
             .flatMap(Set::stream)

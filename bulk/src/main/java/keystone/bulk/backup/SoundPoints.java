@@ -1,12 +1,15 @@
 package keystone.bulk.backup;
 
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
@@ -36,7 +39,7 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
     try (EndpointList endpoints = new EndpointList(source)) {
       var _ = endpoints.check();
     }
-    RestorePoint wanted = Fibers.call(loop, () -> choice.find(new StoredHistory(source), target));
+    RestorePoint wanted = Fibers.call(loop, () -> choose(choice, target));
     for (RestorePoint point = wanted; ; ) {
       Optional<String> missing = firstMissing(point.checkpoint().objectSizes());
       if (missing.isEmpty()) {
@@ -52,8 +55,29 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
           fromEarlierCheckpoint(point)
               .filter(_ -> choice.checkpoint() == null)
               .orElseThrow(() -> new BulkException(lack + "."));
-      progress.note("Starting from an earlier checkpoint, since " + lack + ".");
+      noteEarlierStart(lack);
     }
+  }
+
+  /** A running cluster deletes what a listing has shown, and a new listing then lacks it. */
+  private RestorePoint choose(PointChoice choice, long target) {
+    Set<String> losses = new HashSet<>();
+    while (true) {
+      StoredHistory history = new StoredHistory(source);
+      try {
+        RestorePoint point = choice.find(history, target);
+        history.passedOver().forEach(this::noteEarlierStart);
+        return point;
+      } catch (CompletionException e) {
+        if (!BlobException.of(e).isLoss() || !losses.add(String.valueOf(e.getMessage()))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void noteEarlierStart(String reason) {
+    progress.note("Starting from an earlier checkpoint, since " + reason + ".");
   }
 
   /** Throws unless the changes since the checkpoint are sound, and what they attach is there. */

@@ -3,6 +3,7 @@ package keystone.bulk.export;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Index;
@@ -18,6 +19,13 @@ final class Omissions {
       lines.add(
           "users (%d) and teams (%d). A backup has them"
               .formatted(catalog.users().size(), catalog.teams().size()));
+    }
+    AccessPolicy access = catalog.access();
+    if (!access.equals(AccessPolicy.INITIAL)) {
+      lines.add(
+          "roles (%d) with their privileges, identity providers (%d) and audit rules (%d). A backup has them"
+              .formatted(
+                  access.roles().size(), access.providers().size(), access.audited().size()));
     }
     catalog.declaredUniques().stream()
         .filter(unique -> !unique.isReady())

@@ -35,6 +35,9 @@ final class BackedUpCluster implements BucketBackup.Cluster {
   long office = 1;
   long version = 100;
 
+  /** Happens once, just before the next checkpoint is dropped. */
+  Runnable beforeDrop = () -> {};
+
   BackedUpCluster(long id) {
     this.id = id;
   }
@@ -116,6 +119,9 @@ final class BackedUpCluster implements BucketBackup.Cluster {
 
   @Override
   public void drop(long at, String name) {
+    Runnable event = beforeDrop;
+    beforeDrop = () -> {};
+    event.run();
     checkpoints.removeIf(each -> each.is(at, name));
   }
 

@@ -265,6 +265,16 @@ final class BucketBackupTest {
     assertThatThrownBy(() -> first.check(vault, "")).hasMessageContaining("damaged");
   }
 
+  @Test
+  void aBackupThatEndsDuringAnothersPruningKeepsItsPlan() {
+    first.holding(1, 2, 3).backUp(vault, "slow", new BucketBackup.Share(0, 1000), ALL);
+    first.beforeDrop = () -> first.backUp(vault, "slow", ALL);
+
+    first.holding(4).backUp(vault, "quick", ALL);
+
+    assertThat(vault.list("history/backups/").join()).hasSize(2);
+  }
+
   private static BlobStore open(BlobServer... servers) {
     return S3BlobStore.open(
         S3Settings.local(Stream.of(servers).map(BlobServer::endpoint).toList()));

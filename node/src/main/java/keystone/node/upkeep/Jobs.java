@@ -157,7 +157,7 @@ public final class Jobs {
         boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
           (isBacklogThatCanWait(term) ? awaited : toFlush).add(term);
-        } else if (mayFlush && (isAwaited(term) || (term.isFlushOverdue(now) && mayCutLog(term)))) {
+        } else if (mayFlush && (isAwaited(term) || term.isFlushOverdue(now))) {
           awaited.add(term);
         } else if (mayFlush
             && rehearses

@@ -311,6 +311,39 @@ final class RestoreTest {
     assertThat(rival.run(NAMES)).containsExactly("Ada");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDescriptionThatIsDroppedOrDamagedAfterTheListingIsPassedOver(boolean dropped) {
+    source.run("CALL keystone.checkpoint('brief')");
+    source.run("CREATE (:Person {name: 'Grace'})");
+    awaitArchive();
+    source.lose();
+    String last =
+        HistoryLayout.parse(
+                bucket.list(new HistoryLayout(source.id(), 0).descriptionFolder()).join())
+            .stream()
+            .max(StoredHistory.IN_ORDER)
+            .orElseThrow()
+            .object()
+            .name();
+    BlobStore view =
+        new ForwardingBlobStore(bucket) {
+          @Override
+          public CompletableFuture<byte[]> get(
+              String name, long offset, int length, Urgency urgency) {
+            if (name.equals(last)) {
+              (dropped ? delete(name) : put(name, ByteBuffer.allocate(length), Priority.BACKGROUND))
+                  .join();
+            }
+            return super.get(name, offset, length, urgency);
+          }
+        };
+
+    target.restoreByCopy(view, latest);
+
+    assertThat(target.run(NAMES)).containsExactlyInAnyOrder("Ada", "Grace");
+  }
+
   private List<String> uploadsOfTarget() {
     return bucket.names().stream()
         .filter(name -> BucketLayout.isOfGraph(name) && BucketLayout.isOfCluster(name, target.id()))

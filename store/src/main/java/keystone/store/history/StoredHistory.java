@@ -41,6 +41,8 @@ public final class StoredHistory {
   private final List<Entry> checkpoints;
   private final Map<Long, List<Entry>> epochs = new HashMap<>();
 
+  private final Set<String> passedOver = new TreeSet<>();
+
   /** The times that one cluster can be restored to. */
   public record Span(long clusterId, Instant from, Instant to) {}
 
@@ -202,13 +204,12 @@ public final class StoredHistory {
         .filter(point -> !Instant.ofEpochMilli(point.timeMillis()).isAfter(time))
         // A point's own time means it, although a later owner epoch may have begun before.
         .max(Comparator.comparing(point -> Instant.ofEpochMilli(point.timeMillis()).equals(time)))
-        .map(end ->
-            reach(
-                checkpointsOf(cluster).stream()
-                    .filter(base -> leadsTo(base, end))
-                    .toList()
-                    .getLast(),
-                end));
+        .map(this::reach);
+  }
+
+  /** What was wrong with the descriptions that {@link #at} did without. */
+  public List<String> passedOver() {
+    return List.copyOf(passedOver);
   }
 
   /** The point of an epoch that ends at a version, if a checkpoint leads there. */
@@ -261,7 +262,32 @@ public final class StoredHistory {
     return checkpoint.layout().equals(end.layout()) && checkpoint.through() <= end.through();
   }
 
+  /** An epoch's end can be reached from an earlier checkpoint than one that is damaged. */
+  private RestorePoint reach(Entry end) {
+    List<Entry> bases =
+        checkpointsOf(end.layout().clusterId()).stream()
+            .filter(base -> leadsTo(base, end))
+            .toList();
+    for (int at = bases.size() - 1; ; at--) {
+      Description description;
+      try {
+        description = describe(bases.get(at));
+      } catch (FormatException e) {
+        if (at == 0 || HistoryLayout.isDescription(end.object().name())) {
+          throw e;
+        }
+        passedOver.add(String.valueOf(e.getMessage()));
+        continue;
+      }
+      return reach(bases.get(at), description, end);
+    }
+  }
+
   private RestorePoint reach(Entry base, Entry end) {
+    return reach(base, describe(base), end);
+  }
+
+  private RestorePoint reach(Entry base, Description description, Entry end) {
     List<Entry> chain = new ArrayList<>();
     long from = end.through();
     for (Entry epoch : epochsOf(base.layout().clusterId()).reversed()) {
@@ -281,7 +307,7 @@ public final class StoredHistory {
                   Instant.ofEpochMilli(chain.getLast().timeMillis()),
                   Instant.ofEpochMilli(base.timeMillis())));
     }
-    RestorePoint.Builder point = new RestorePoint.Builder(base.layout(), describe(base));
+    RestorePoint.Builder point = new RestorePoint.Builder(base.layout(), description);
     ReadAhead.forEach(
         chain.reversed(),
         entry -> fetch(entry.object()),
