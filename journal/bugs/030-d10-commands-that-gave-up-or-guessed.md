@@ -25,6 +25,10 @@ answered as before. A catalog that takes over 20 s to come back would still time
 **Test.** `LargeCommandTest`. Its known issue delayed every tick with work by 6 s, whatever its size, which W16 must refuse. The delay is now
 that of half a megabit a second, 8 s for the same command. That failed before the fix.
 
+**The fix had a bug**, which its tester (a model) found on real processes. A piece rode on the tick that reopened a session, whose answer was
+taken for its arrival. The leader then ignored all later pieces, and the proxy served nothing more. An opening tick now carries no work. The
+same test has that case, which failed before.
+
 ## A member that is cut off during `finalize`
 
 **Cause.** The leader went by each member's last answer for as long as its connection stood, although it might have been rolled back since.

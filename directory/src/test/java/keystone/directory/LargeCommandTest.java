@@ -165,6 +165,24 @@ final class LargeCommandTest {
     assertThat(results).hasSize(1);
   }
 
+  @Test
+  void oneThatWaitsForItsSessionToReopenGetsThrough() {
+    cluster
+        .simulation
+        .network()
+        .setTap(
+            (_, _, message) -> arriving || !(message instanceof Tick tick && tick.session() == 0));
+    cluster.process("p0").pause();
+    cluster.runMillis(3_000);
+    cluster.process("p0").resume();
+    cluster.runMillis(500);
+    submit(MANY_DIGESTS);
+    arriving = true;
+    cluster.runMillis(3_000);
+
+    assertThat(results).hasSize(1);
+  }
+
   private static List<String> manyNames() {
     return LongStream.range(0, 500).mapToObj(i -> "n".repeat(200) + i).toList();
   }

@@ -277,6 +277,11 @@ public final class ProxySession {
       if (work.isLate() && !versions.inFlight()) {
         versions.plan();
       }
+      // The leader answers an opening tick without taking any work, or piece, that it carries.
+      if (session == 0) {
+        link.send(tick(work, SessionWork.NONE));
+        return;
+      }
       SessionCommand.Piece piece = outbox.piece(work.next(), versionTickBehindPiece != 0, loop);
       if (piece == null) {
         link.send(tick(work, outbox.work()));
@@ -303,7 +308,7 @@ public final class ProxySession {
         session,
         nonce,
         session == 0 ? boltAddress : null,
-        lane.take(lane.equals(work) ? outbox.commandBytes() : 0),
+        lane.take(carried.isEmpty() ? 0 : outbox.commandBytes()),
         late,
         link.hearsTooFewFollowers(),
         tripMicros,
