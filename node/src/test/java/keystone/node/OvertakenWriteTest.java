@@ -44,7 +44,7 @@ final class OvertakenWriteTest {
           at -> new Change.AddEdge(at, Direction.IN, 1, FAR, 7, ROW),
           at -> new Change.ReplaceEdge(at, Direction.OUT, 1, FAR, 7, ROW),
           at -> new Change.DeleteEdge(at, Direction.OUT, 1, FAR, 7),
-          at -> new Change.HoldPair(at, 1, FAR),
+          at -> new Change.HoldPair(at, 1, FAR, false),
           Change.HoldName::new);
 
   private final SimCluster cluster = new SimCluster(1, 3, 1, SETTINGS);

@@ -75,12 +75,13 @@ public sealed interface Change {
       implements EdgeChange {}
 
   /**
-   * Holds a type and an unordered pair exclusively, for a MERGE that creates an edge. Stores
+   * Holds a type and an unordered pair: exclusively for a MERGE that creates an edge. Stores
    * nothing.
    *
    * @param vertex the lesser of the two ends
+   * @param shared it is for an edge's new time, and conflicts only with an exclusive one (E6)
    */
-  record HoldPair(VertexId vertex, int type, VertexId far) implements Change {}
+  record HoldPair(VertexId vertex, int type, VertexId far, boolean shared) implements Change {}
 
   /**
    * Holds a name exclusively, for a MERGE of a vertex without its key. Stores nothing.

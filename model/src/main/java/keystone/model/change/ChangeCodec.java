@@ -25,6 +25,7 @@ public final class ChangeCodec {
   private static final int HOLD_NAME = 7;
   private static final int ATTACH_SEGMENT = 8;
   private static final int CAPTURE = 9;
+  private static final int SHARE_PAIR = 10;
 
   /** Decoded changes take ten times their bytes, so more than this are left encoded. */
   private static final int MAX_DECODED_BYTES = 1 << 20;
@@ -90,7 +91,7 @@ public final class ChangeCodec {
       }
       case Change.DeleteEdge delete -> writeEdge(out, DELETE_EDGE, delete);
       case Change.HoldPair hold -> {
-        out.writeByte(HOLD_PAIR);
+        out.writeByte(hold.shared() ? SHARE_PAIR : HOLD_PAIR);
         out.writeVarInt(hold.type());
         hold.far().write(out);
       }
@@ -115,7 +116,8 @@ public final class ChangeCodec {
           new Change.PatchVertex(vertex, PropertyMap.readPacked(in), in.readBoolean());
       case DELETE_VERTEX -> new Change.DeleteVertex(vertex);
       case ADD_EDGE, REPLACE_EDGE, DELETE_EDGE -> readEdge(in, kind, vertex);
-      case HOLD_PAIR -> new Change.HoldPair(vertex, in.readVarInt(), VertexId.read(in));
+      case HOLD_PAIR -> new Change.HoldPair(vertex, in.readVarInt(), VertexId.read(in), false);
+      case SHARE_PAIR -> new Change.HoldPair(vertex, in.readVarInt(), VertexId.read(in), true);
       case HOLD_NAME -> new Change.HoldName(vertex);
       case ATTACH_SEGMENT -> new Change.AttachSegment(vertex, in.readBytes());
       case CAPTURE -> new Change.Capture(vertex, in.readBytes());

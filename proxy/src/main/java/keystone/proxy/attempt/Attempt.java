@@ -20,6 +20,7 @@ import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
+import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ValueTooLarge;
@@ -264,6 +265,16 @@ public final class Attempt implements Graph {
   }
 
   @Override
+  public boolean hasOwnCutoffs() {
+    return !draftCatalog().expiries().equals(snapshot().catalog().expiries());
+  }
+
+  @Override
+  public boolean isAt(Level level) {
+    return services.loop().level().has(level);
+  }
+
+  @Override
   public Catalog draftCatalog() {
     return draft == null ? catalog : draft.catalog();
   }
@@ -305,9 +316,7 @@ public final class Attempt implements Graph {
   }
 
   private Read openStored(ReadSpec planned, ReadInput input, Guess guess) {
-    // Naming a new label brings a later catalog, but every read must have its snapshot's cutoffs.
-    ReadSpec spec =
-        planned.withoutExpired(draft == null ? view.snapshot().catalog() : draft.catalog());
+    ReadSpec spec = planned.withoutExpired(draftCatalog());
     lifeline.check();
 
     hasRead = true;
@@ -413,9 +422,8 @@ public final class Attempt implements Graph {
     services.directory().call(names, lifeline).orThrow();
     catalog = services.directory().latestCatalog();
     caller.reviewRights();
-    if (draft != null) {
-      draft.learnNames(catalog);
-    }
+    // From here on, only the draft has the snapshot's cutoffs.
+    draft().learnNames(catalog);
     if (!isStillAsSeen(snapshot().catalog())) {
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
     }

@@ -3,6 +3,7 @@ package keystone.query.execution;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -52,7 +53,7 @@ public final class Execution implements Environment, AutoCloseable {
   private @Nullable Runnable passTurn;
   private Guess guess = Guess.FOUND;
   private @Nullable HashedIds hashedIds;
-  private BiPredicate<VertexId, Long> isSuccessor = (_, _) -> false;
+  private final Map<String, BiPredicate<VertexId, Long>> successorTests = new HashMap<>(0);
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
   public Execution(Graph graph, int constantCount, @Nullable Profile profile, boolean mayWrite) {
@@ -384,18 +385,25 @@ public final class Execution implements Environment, AutoCloseable {
   }
 
   /**
-   * Notes that an algorithm has given ids.
+   * Notes that an algorithm has given ids of a projected graph.
    *
    * @param test tells by its stamp whether a vertex has its id from a deleted one that was
    *     projected
    */
-  public void takeIdsFrom(BiPredicate<VertexId, Long> test) {
-    isSuccessor = test;
+  public void takeIdsFrom(String graphName, BiPredicate<VertexId, Long> test) {
+    successorTests.put(graphName, test);
   }
 
   @Override
   public boolean succeedsProjected(VertexId vertex) {
-    return isSuccessor.test(vertex, CreationStamps.stampIn(entities().row(vertex), catalog()));
+    long stamp = CreationStamps.stampIn(entities().row(vertex), catalog());
+    long count = successorTests.values().stream().filter(test -> test.test(vertex, stamp)).count();
+    if (count > 0 && count < successorTests.size()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "An id stands for a deleted node in one of this statement's projected graphs, and may stand for a later node in another. Take ids from one graph in each statement");
+    }
+    return count > 0;
   }
 
   @Override

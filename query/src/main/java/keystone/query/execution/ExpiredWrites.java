@@ -12,6 +12,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.column.VertexColumn;
+import keystone.model.io.Level;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -50,7 +51,8 @@ final class ExpiredWrites {
         && time.expires()
         && !execution.graph().writes().hasAdded(edge.start(), edge.id())
         && !Objects.equals(after.get(time.property()), before.get(time.property()))) {
-      execution.graph().writes().holdForRenewal(edge.start(), edge.type(), edge.end());
+      boolean shared = execution.graph().isAt(Level.SECOND);
+      execution.graph().writes().holdForRenewal(edge.start(), edge.type(), edge.end(), shared);
     }
     noteTime(edge, before, after);
   }
@@ -69,7 +71,7 @@ final class ExpiredWrites {
    * those were never counted, if the transaction's own cutoff had hidden them.
    */
   long miscountedHalves(VertexId vertex) {
-    if (execution.graph().draftCatalog().expiries().equals(execution.catalog().expiries())) {
+    if (!execution.graph().hasOwnCutoffs()) {
       return 0;
     }
     ReadSpec all =

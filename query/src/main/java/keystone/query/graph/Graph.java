@@ -11,6 +11,7 @@ import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
+import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.query.result.UnknownName;
@@ -36,6 +37,16 @@ public interface Graph {
    */
   default Catalog draftCatalog() {
     return catalog();
+  }
+
+  /** Whether the cluster has reached a level of formats. */
+  default boolean isAt(Level level) {
+    return true;
+  }
+
+  /** Whether the transaction has raised a cutoff of expiry. */
+  default boolean hasOwnCutoffs() {
+    return false;
   }
 
   /**

@@ -233,9 +233,14 @@ public final class WriteSet {
 
   /** Makes a MERGE that creates an edge conflict with any other on the same type and pair. */
   public void holdPair(VertexId one, int type, VertexId other) {
+    holdPair(one, type, other, false);
+  }
+
+  private void holdPair(VertexId one, int type, VertexId other, boolean shared) {
     boolean inOrder = one.compareTo(other) <= 0;
     VertexId lesser = inOrder ? one : other;
-    of(lesser, PropertyMap.EMPTY).hold(new Change.HoldPair(lesser, type, inOrder ? other : one));
+    of(lesser, PropertyMap.EMPTY)
+        .hold(new Change.HoldPair(lesser, type, inOrder ? other : one, shared));
   }
 
   /** Makes a MERGE that has no key to hold conflict with any other that holds the same name. */
@@ -257,9 +262,13 @@ public final class WriteSet {
             : 0;
   }
 
-  /** Makes an edge's new time conflict with a MERGE for which that edge has expired (E6). */
-  public void holdForRenewal(VertexId start, int type, VertexId end) {
-    holdPair(start, type, end);
+  /**
+   * Makes an edge's new time conflict with a MERGE for which that edge has expired (E6).
+   *
+   * @param mayShare whether every storage node knows a pair's shared hold
+   */
+  public void holdForRenewal(VertexId start, int type, VertexId end, boolean mayShare) {
+    holdPair(start, type, end, mayShare);
     renewedTypes.set(type);
     Set<VertexId> names = namesForRenewals.remove(type);
     if (names != null) {

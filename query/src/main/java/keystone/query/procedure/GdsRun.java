@@ -5,8 +5,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,8 @@ import keystone.query.gds.VertexValues;
  * One call of an algorithm. It writes as any statement does, and passes over what has been deleted.
  */
 final class GdsRun {
+  private static final Set<String> ID_COLUMNS = Set.of("nodeId", "node1", "node2");
+
   final Settings settings;
   final Subgraph graph;
 
@@ -40,7 +44,9 @@ final class GdsRun {
     ProjectedGraph projected = call.management().projectedGraphs().get(call.name(0));
     projected.scans().forEach(execution.graph()::noteScan);
     graph = new Subgraph(execution, projected, settings);
-    execution.takeIdsFrom(graph::isSuccessor);
+    if (!Collections.disjoint(call.read(), ID_COLUMNS)) {
+      execution.takeIdsFrom(call.name(0), graph::isSuccessor);
+    }
   }
 
   long idOf(int vertex) {

@@ -104,11 +104,51 @@ final class ExpiredWriteTest {
   }
 
   @Test
+  void newTimesForTwoEdgesOfOnePairDoNotConflict() {
+    cluster.run(0, "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[:T {ts: 100, n: 2}]->(b)");
+    String renew =
+        "MATCH (a)-[e:T {n: %d}]->() SET e.ts = 200 WITH a MATCH (a)-[all]->() RETURN sum(all.ts)";
+    OpenTransaction first = OpenTransaction.after(cluster, STATE, renew.formatted(1));
+    cluster.run(0, renew.formatted(2));
+    assertThat(first.commit()).isEqualTo("ok");
+  }
+
+  @Test
+  void mergingAnEndTakesItAlong() {
+    cluster.run(
+        0,
+        "MATCH ()-[e:T]->(b) CREATE (c:A {id: 3}) SET e.ts = 0 WITH * CALL apoc.refactor.mergeNodes([c, b], {properties: 'discard'}) YIELD node SET e.ts = 200");
+    assertThat(cluster.run(1, "MATCH ()-[e:T]->(c) RETURN e.ts, c.id")).isEqualTo("[200, 3]");
+  }
+
+  @Test
   void newEdgesThatAreGivenATimeDoNotConflict() {
     String add = "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[e:T]->(b) SET e.ts = 200";
     OpenTransaction first = OpenTransaction.after(cluster, STATE, add);
     cluster.run(0, add);
     assertThat(first.commit()).isEqualTo("ok");
+  }
+
+  @Test
+  void aRivalsEqualCutoffDoesNotHideItsOwn() {
+    cluster.run(0, "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[:OWNS]->(b)");
+    String expire = "CALL keystone.expireBefore('T', 'ts', 150)";
+    OpenTransaction open = OpenTransaction.after(cluster, STATE);
+    cluster.run(0, expire);
+    assertThat(open.run("CREATE (:A {id: 3, fresh: 1})")).isEmpty();
+
+    assertThat(open.run("MATCH (a:A {id: 1})-[e:T]->() " + expire + " DELETE a DELETE e"))
+        .contains("still has relationships");
+  }
+
+  @Test
+  void aNewNameBringsNoLaterCutoff() {
+    OpenTransaction open = OpenTransaction.after(cluster, STATE);
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 150)");
+    assertThat(open.run("CREATE (:A {id: 3, fresh: 1})")).isEmpty();
+
+    assertThat(open.run("MATCH ()-[e:T]->(b) SET e.n = 2 DELETE b DELETE e RETURN count(*)"))
+        .isEqualTo("[1]");
   }
 
   @Test

@@ -55,7 +55,9 @@ public final class Conflicts {
                   || isWritten(table, snapshot, MemoryTable.edgeChain(vertex.hash(), Direction.OUT))
                   || isWritten(table, snapshot, MemoryTable.edgeChain(vertex.hash(), Direction.IN));
           case Change.HoldPair pair ->
-              isDeleted(table, snapshot) || isHeld(table, snapshot, Holds.ofPair(pair));
+              isDeleted(table, snapshot)
+                  || isHeld(table, snapshot, Holds.ofPair(pair, false))
+                  || (!pair.shared() && isHeld(table, snapshot, Holds.ofPair(pair, true), true));
           case Change.HoldName name -> isHeld(table, snapshot, Holds.ofName(name));
           case Change.AttachSegment _, Change.Capture _ -> false;
         };
@@ -151,13 +153,17 @@ public final class Conflicts {
   }
 
   private boolean isHeld(MemoryTable table, long snapshot, long digest) {
+    return isHeld(table, snapshot, digest, false);
+  }
+
+  private boolean isHeld(MemoryTable table, long snapshot, long digest, boolean shared) {
     for (table.newest(MemoryTable.holdChain(digest), entry); entry.exists(); entry.moveBack()) {
       if (entry.kind() == Entry.HOLD && entry.key() == digest) {
         if (isConcurrent(snapshot)) {
           return true;
         }
-        // Holds exclude each other, so the earlier ones are older still.
-        if (entry.state() == Entry.COMMITTED) {
+        // Exclusive holds commit in turn, so the earlier ones are older still.
+        if (!shared && entry.state() == Entry.COMMITTED) {
           break;
         }
       }

@@ -55,7 +55,7 @@ public final class EntryEncoder {
         finish(table);
         startHold(id, Holds.ofEdge(delete));
       }
-      case Change.HoldPair pair -> startHold(id, Holds.ofPair(pair));
+      case Change.HoldPair pair -> startHold(id, Holds.ofPair(pair, pair.shared()));
       case Change.HoldName name -> startHold(id, Holds.ofName(name));
       case Change.AttachSegment _, Change.Capture _ -> {
         return;

@@ -4,8 +4,8 @@ import keystone.model.VertexHash;
 import keystone.model.change.Change;
 
 /**
- * Names the things, other than vertices, that a transaction can hold exclusively. A name is a
- * 64-bit digest: two that collide cost a needless conflict, never a missed one.
+ * Names the things, other than vertices, that a transaction can hold. A name is a 64-bit digest:
+ * two that collide cost a needless conflict, never a missed one.
  */
 final class Holds {
   private Holds() {}
@@ -14,8 +14,9 @@ final class Holds {
     return digest(edge, 1 + edge.direction().ordinal(), edge.edgeId());
   }
 
-  static long ofPair(Change.HoldPair pair) {
-    return digest(pair, 3, VertexHash.mix(pair.far().hash() + pair.type()));
+  /** A pair's shared holds have another name than its exclusive ones. */
+  static long ofPair(Change.HoldPair pair, boolean shared) {
+    return digest(pair, shared ? 5 : 3, VertexHash.mix(pair.far().hash() + pair.type()));
   }
 
   static long ofName(Change.HoldName name) {

@@ -30,7 +30,12 @@ public final class ExpectedConflicts {
           deletes || (pending && writesRow && !shared);
       case Change.PatchVertex _, Change.PutVertex _ -> writesRow;
       case Change.DeleteVertex _ -> writesRow || theirs instanceof Change.EdgeChange;
-      case Change.HoldPair _ -> deletes || mine.equals(theirs);
+      case Change.HoldPair pair ->
+          deletes
+              || (theirs instanceof Change.HoldPair other
+                  && other.type() == pair.type()
+                  && other.far().equals(pair.far())
+                  && !(other.shared() && pair.shared()));
       case Change.HoldName _ -> mine.equals(theirs);
       case Change.AttachSegment _, Change.Capture _ -> false;
     };

@@ -149,7 +149,9 @@ public final class RandomData {
     }
     if (dice < 38) {
       return List.of(
-          oneIn(2) ? new Change.HoldName(vertex) : new Change.HoldPair(vertex, 0, vertex()));
+          oneIn(2)
+              ? new Change.HoldName(vertex)
+              : new Change.HoldPair(vertex, 0, vertex(), oneIn(2)));
     }
     if (dice < 55 && !halves.isEmpty()) {
       return List.copyOf(deletes(List.of(pick(halves))));
