@@ -11,4 +11,7 @@
 **A wrong turn.** The first idea was to give the latest catalog the snapshot's cutoffs. But `Editions` and the plans' cache take equal
 versions for equal catalogs, so that would have reached other transactions.
 
+**A lead that was no bug.** A statement gave an edge an expired time, merged its end into another vertex, and gave it a live time. The edge
+was gone. A fix that moved such edges changed nothing: as in APOC, the variable holds the deleted original, so the copy keeps the expired time.
+
 **Tests.** Four cases of `ExpiredWriteTest`, the broken rule E6a, and the store's model of conflicts, which now draws shared holds too.

@@ -114,14 +114,6 @@ final class ExpiredWriteTest {
   }
 
   @Test
-  void mergingAnEndTakesItAlong() {
-    cluster.run(
-        0,
-        "MATCH ()-[e:T]->(b) CREATE (c:A {id: 3}) SET e.ts = 0 WITH * CALL apoc.refactor.mergeNodes([c, b], {properties: 'discard'}) YIELD node SET e.ts = 200");
-    assertThat(cluster.run(1, "MATCH ()-[e:T]->(c) RETURN e.ts, c.id")).isEqualTo("[200, 3]");
-  }
-
-  @Test
   void newEdgesThatAreGivenATimeDoNotConflict() {
     String add = "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[e:T]->(b) SET e.ts = 200";
     OpenTransaction first = OpenTransaction.after(cluster, STATE, add);
