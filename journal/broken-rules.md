@@ -286,6 +286,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P10b2 | Links are blamed though many nodes are complained of | `BenchingTest` |
 | P10c | Nodes are benched in turn though lapses are widespread | `BusyCoresTest` |
 | P10c2 | Six lapses are widespread among any number of nodes | `WideStallsTest` |
+| P10e | A new leader starts with no patience | `InheritedPatienceTest` |
+| P10e2 | It takes it that it has seen the longest lapses | `JudgeTest` |
 | P10z | Two benched nodes make a zone of any size a failing one | `FailingZoneTest` |
 | P10d | A node that is short of cores blames others as soon as any would | `ShortOfCoresTest` |
 | P10d2 | So does a member of the directory | `SlowLeaderTest` |

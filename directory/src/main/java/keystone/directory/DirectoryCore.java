@@ -268,7 +268,8 @@ public final class DirectoryCore implements Receiver {
         log.syncNanos(),
         clock.ownSeconds(),
         departure.intent(),
-        loop.level().supported());
+        loop.level().supported(),
+        log.leadingTerm() == 0 ? 0 : slowMembers.nodePatienceNanos());
   }
 
   private void takeOffice() {

@@ -96,7 +96,8 @@ final class CopiedDirectoryTest {
             0,
             0,
             Departure.Intent.STAYING,
-            Levels.OF_THIS_BUILD);
+            Levels.OF_THIS_BUILD,
+            0);
     RollCall rollCall = new RollCall(stranger, cluster.members, 2, () -> clusterId, () -> report);
     new Confirmations(stranger, rollCall, () -> 1).confirm(_ -> {});
     cluster.runMillis(100);

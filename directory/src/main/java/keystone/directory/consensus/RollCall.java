@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.Message;
@@ -35,6 +36,7 @@ public final class RollCall implements Receiver {
    * @param syncNanos as {@link ReplicatedLog#syncNanos} gives it
    * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
    * @param levels those that its build supports
+   * @param patienceNanos as {@link SlowMembers#nodePatienceNanos} gives it, or 0 unless it leads
    */
   public record Report(
       long term,
@@ -48,7 +50,8 @@ public final class RollCall implements Receiver {
       long syncNanos,
       long clockSeconds,
       Departure.Intent intent,
-      Levels levels) {
+      Levels levels,
+      long patienceNanos) {
     static final Report NONE =
         new Report(
             0,
@@ -62,7 +65,8 @@ public final class RollCall implements Receiver {
             0,
             0,
             Departure.Intent.STAYING,
-            Levels.ONLY_FIRST);
+            Levels.ONLY_FIRST,
+            0);
   }
 
   /** Is told what the roll call hears. */
@@ -108,7 +112,8 @@ public final class RollCall implements Receiver {
               in.readVarLong(),
               in.readSignedVarLong(),
               in.readEnum(Departure.Intent.values()),
-              Levels.read(in)));
+              Levels.read(in),
+              in.has(Level.SECOND) ? in.readVarLong() : 0));
     }
 
     @Override
@@ -128,6 +133,9 @@ public final class RollCall implements Receiver {
       out.writeSignedVarLong(report.clockSeconds);
       out.writeEnum(report.intent);
       report.levels.write(out);
+      if (out.has(Level.SECOND)) {
+        out.writeVarLong(report.patienceNanos);
+      }
     }
   }
 

@@ -36,6 +36,7 @@ public final class SlowMembers implements RollCall.Listener {
   private final OwnLoss ownLoss = new OwnLoss();
   private final OwnWork ownWork = new OwnWork();
   private int leader = ReplicatedLog.NOBODY;
+  private long nodePatienceNanos;
 
   public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout) {
     this.loop = loop;
@@ -63,6 +64,16 @@ public final class SlowMembers implements RollCall.Listener {
   /** This member's own. */
   public CoreShortage shortage() {
     return shortage;
+  }
+
+  /** The latest leader's patience with storage nodes, which its successor inherits (P10e). */
+  public long nodePatienceNanos() {
+    return nodePatienceNanos;
+  }
+
+  /** For the leader. */
+  public void setNodePatience(long nanos) {
+    nodePatienceNanos = nanos;
   }
 
   /** Notes that the leader is late just now, and returns whether an election would pay. */
@@ -158,6 +169,9 @@ public final class SlowMembers implements RollCall.Listener {
   @Override
   public void answered(RollCall.Member member) {
     health.get(member.position).answered(member.answeredNumber, loop.nowNanos());
+    if (member.answer.patienceNanos() > 0) {
+      nodePatienceNanos = member.answer.patienceNanos();
+    }
   }
 
   @Override

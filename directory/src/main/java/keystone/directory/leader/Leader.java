@@ -107,7 +107,9 @@ public final class Leader implements Receiver {
     clock = new ClusterClock(loop, state, membersClock);
     LogNotes logNotes = new LogNotes(loop, state, rounds);
     ticks = new TickService(loop, state, rounds, deltas, logNotes, clock, position);
-    nodes = new NodeService(loop, state, rounds, deltas, logNotes, ticks, balancer, detector);
+    nodes =
+        new NodeService(
+            loop, state, rounds, deltas, logNotes, ticks, balancer, detector, slowMembers);
     checkpoints = new HistoryService(loop, state, rounds, deltas, clock, nodes::lostPartitions);
     retentions = new Retentions(loop, state, rounds, clock);
     retentions.hear(retentionAges);

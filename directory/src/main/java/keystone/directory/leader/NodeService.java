@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import keystone.directory.balance.Balancer;
+import keystone.directory.consensus.SlowMembers;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.Session;
@@ -63,7 +64,8 @@ final class NodeService {
       LogNotes logNotes,
       TickService ticks,
       Balancer balancer,
-      FailureDetector detector) {
+      FailureDetector detector,
+      SlowMembers members) {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
@@ -72,7 +74,9 @@ final class NodeService {
     this.leader = loop.random().nextLong();
     this.balancer = balancer;
     this.detector = detector;
-    slowNodes = new SlowNodes(loop, state, rounds, detector::isWarming, this::askForSecondOpinions);
+    slowNodes =
+        new SlowNodes(
+            loop, state, rounds, members, detector::isWarming, this::askForSecondOpinions);
     reports = new CopyReports(loop, state, rounds);
 
     this.logNotes = logNotes;

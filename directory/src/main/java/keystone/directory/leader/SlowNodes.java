@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keystone.directory.consensus.SlowMembers;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
@@ -104,6 +105,7 @@ final class SlowNodes {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
+  private final SlowMembers members;
   private final Predicate<NodeInfo> isWarming;
   private final Consumer<NodeInfo> askOthers;
   private final Map<Integer, Case> cases = new HashMap<>();
@@ -122,6 +124,7 @@ final class SlowNodes {
       Loop loop,
       DirectoryState state,
       Rounds rounds,
+      SlowMembers members,
       Predicate<NodeInfo> isWarming,
       Consumer<NodeInfo> askOthers) {
     this.askOthers = askOthers;
@@ -129,6 +132,8 @@ final class SlowNodes {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
+    this.members = members;
+    lapses.takeOver(members.nodePatienceNanos(), loop.nowNanos());
   }
 
   void heard(NodeInfo witness, Complaint complaint) {
@@ -186,6 +191,7 @@ final class SlowNodes {
       }
     }
     lapses.review(now);
+    members.setNodePatience(lapses.patienceNanos());
     for (NodeInfo node : state.image().nodes()) {
       Case known = caseOf(node);
       known.slowness = proposals == 0 ? node.slowness() : known.slowness;

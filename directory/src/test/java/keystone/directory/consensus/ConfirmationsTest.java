@@ -46,7 +46,8 @@ final class ConfirmationsTest {
                       0,
                       0,
                       Departure.Intent.STAYING,
-                      Levels.OF_THIS_BUILD));
+                      Levels.OF_THIS_BUILD,
+                      0));
       process.listen(addresses.get(position), rollCall);
       processes.add(process);
       members.add(new Confirmations(process, rollCall, () -> self == 0 && terms[0] == 7 ? 7 : 0));

@@ -64,6 +64,7 @@ final class StarvedFollowerTimeoutTest {
         0,
         0,
         Departure.Intent.STAYING,
-        Levels.OF_THIS_BUILD);
+        Levels.OF_THIS_BUILD,
+        0);
   }
 }

@@ -92,11 +92,9 @@ public final class Judge {
    * @param lapsesNanos their lengths, shortest first
    */
   public static long patienceNanos(Remedy remedy, int peers, long[] lapsesNanos) {
-    int faultWeight =
-        Math.max(Thresholds.LEAST_FAULT_WEIGHT, remedy.faultWeight() / Math.max(1, peers));
-    // A lapse is reported only once in a margin. Allow for that where it is cheaper than a remedy.
-    long slackNanos =
-        faultWeight * WRITE_MARGIN_NANOS < remedy.costNanos() ? WRITE_MARGIN_NANOS : 0;
+    int faultWeight = faultWeight(remedy, peers);
+    // A lapse is reported only once in a margin.
+    long slackNanos = isCautionCheap(remedy, peers) ? WRITE_MARGIN_NANOS : 0;
     long bestNanos = 0;
     long leastHarmNanos = Long.MAX_VALUE;
     long waitedOutNanos = 0;
@@ -124,6 +122,27 @@ public final class Judge {
     return bestNanos;
   }
 
+  /**
+   * The least patience of a judge that has watched a noisy group for less than its memory, and so
+   * has yet to see the longer lapses. Each further stretch as long as its watch brings one that
+   * outlasts those that it has learnt from, and one in n of these lasts n times as long. It returns
+   * the wait at which their remedies and one lasting fault cost least.
+   *
+   * @param lapsing how many peers have recently had a lapse
+   * @param learntNanos as {@link #patienceNanos} gives it
+   */
+  static long earlyPatienceNanos(
+      Remedy remedy, int peers, int lapsing, long learntNanos, long watchedNanos) {
+    if (!isCautionCheap(remedy, peers) || areFew(lapsing, peers)) {
+      return 0;
+    }
+    double stretches =
+        Math.max(0, (double) remedy.memoryNanos() / Math.max(watchedNanos, RECENT_NANOS) - 1);
+    double waitNanos =
+        Math.sqrt(stretches * learntNanos * remedy.costNanos() / faultWeight(remedy, peers));
+    return Math.min((long) waitNanos, remedy.mostPatienceNanos());
+  }
+
   /** Whether a peer with this round trip should pass its work to others, as some already do. */
   static boolean isWorthRelieving(long tripNanos, long usualNanos, int relieved, int peers) {
     return tripNanos > 2 * Math.max(usualNanos, Thresholds.READ_MARGIN_NANOS)
@@ -132,7 +151,7 @@ public final class Judge {
 
   /** Whether late links are few enough to be blamed one by one. A single one has two ends. */
   public static boolean mayBlameLinks(Tally cluster) {
-    return cluster.late <= Math.max(2, cluster.nodes / FEW);
+    return areFew(cluster.late, cluster.nodes);
   }
 
   /** Whether one more peer may be held out, given the zones of those that are. */
@@ -144,5 +163,18 @@ public final class Judge {
   /** The limit guards against mistakes, so it is wider for a fault that is plain. */
   private static boolean hasRoom(int out, int peers, boolean plain) {
     return out < Math.max(1, peers / (plain ? 2 : FEW));
+  }
+
+  private static boolean areFew(int late, int peers) {
+    return late <= Math.max(2, peers / FEW);
+  }
+
+  private static int faultWeight(Remedy remedy, int peers) {
+    return Math.max(Thresholds.LEAST_FAULT_WEIGHT, remedy.faultWeight() / Math.max(1, peers));
+  }
+
+  /** Whether a margin's wait costs a lasting fault less than a needless remedy costs. */
+  private static boolean isCautionCheap(Remedy remedy, int peers) {
+    return faultWeight(remedy, peers) * WRITE_MARGIN_NANOS < remedy.costNanos();
   }
 }

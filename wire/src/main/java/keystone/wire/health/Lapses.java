@@ -34,6 +34,8 @@ public final class Lapses {
   private final Remedy remedy;
   private final List<History> peers = new ArrayList<>();
   private final ArrayDeque<Lapse> samples = new ArrayDeque<>();
+  private @Nullable Long tookOverAtNanos;
+  private long inheritedNanos;
   private long patienceNanos;
   private long usualLostNanos;
 
@@ -104,6 +106,21 @@ public final class Lapses {
     this.remedy = remedy;
   }
 
+  /**
+   * For a judge that is new to its group (P10e). Takes its predecessor's patience, which fades as
+   * the lapses behind it would have been forgotten, or 0.
+   */
+  public void takeOver(long earlierPatienceNanos, long nowNanos) {
+    tookOverAtNanos = nowNanos;
+    inheritedNanos = earlierPatienceNanos;
+    patienceNanos = earlierPatienceNanos;
+  }
+
+  /** As of the last review. */
+  public long patienceNanos() {
+    return patienceNanos;
+  }
+
   public History add() {
     peers.add(new History());
     return peers.getLast();
@@ -127,5 +144,16 @@ public final class Lapses {
             samples.stream().mapToLong(Lapse::lengthNanos).sorted().toArray());
     long[] lost = peers.stream().mapToLong(peer -> peer.lostNanos).sorted().toArray();
     usualLostNanos = lost.length == 0 ? 0 : lost[(lost.length - 1) * 3 / 4];
+    if (tookOverAtNanos != null) {
+      patienceNanos = Math.max(patienceNanos, newcomersPatienceNanos(nowNanos - tookOverAtNanos));
+    }
+  }
+
+  private long newcomersPatienceNanos(long watchedNanos) {
+    int lapsing =
+        (int) peers.stream().filter(peer -> peer.ended.stream().anyMatch(Lapse::typical)).count();
+    return Math.max(
+        (long) (inheritedNanos * (1 - (double) watchedNanos / remedy.memoryNanos())),
+        Judge.earlyPatienceNanos(remedy, peers.size(), lapsing, patienceNanos, watchedNanos));
   }
 }

@@ -114,6 +114,31 @@ final class JudgeTest {
     assertThat(peers[0].conduct(nanos(17_000)).isHabitual()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "48, 12, 15, 289",
+    "48, 12, 30, 189",
+    "48, 12, 120, 150",
+    "48, 6, 15, 150",
+    "12, 12, 15, 125"
+  })
+  void aNewJudgeOfManyNoisyPeersExpectsLongerLapsesThanItHasSeen(
+      int peers, int lapsing, long watchedSeconds, long expectedMillis) {
+    Lapses lapses = new Lapses(Thresholds.BENCHING);
+    long nowMillis = 1_000 * watchedSeconds;
+    lapses.takeOver(0, 0);
+    for (int peer = 0; peer < peers; peer++) {
+      Lapses.History history = lapses.add();
+      if (peer < lapsing) {
+        history.note(nanos(nowMillis - 1_000), true);
+        history.note(nanos(nowMillis - 900), true);
+      }
+    }
+    lapses.review(nanos(nowMillis));
+
+    assertThat(NANOSECONDS.toMillis(lapses.patienceNanos())).isEqualTo(expectedMillis);
+  }
+
   @Test
   void patienceEndsWithTheMemoryOfItsCause() {
     Lapses lapses = new Lapses(Thresholds.ELECTION);
