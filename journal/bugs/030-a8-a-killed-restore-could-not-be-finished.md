@@ -18,7 +18,11 @@ stop the source and drop its later writes.
 
 **Cost.** A cluster at level 1 needs `admin finalize` before such a run. If the backup has users, they replace the cluster's once more.
 
+**The fix had a bug**, which its tester (a model) found. `latest` also kept the graph of a killed restore of an old checkpoint, and exited with 0.
+The mark now says whether its run had asked for `latest`. `RestoreTest` has that case too, which failed before.
+
 **Also.** A bucket whose only backup was unfinished was said to hold no history, with advice to check its name. The message now names the backup as
 unfinished.
 
-**Tests.** Six cases of `RestoreTest` failed before. The one for a staged delete has its lock, and no half-deleted vertex.
+**Tests.** Six cases of `RestoreTest` failed before. The one for a staged delete has its lock, and no half-deleted vertex. The tester's script,
+which kills a real restore of `latest`, passes.

@@ -57,10 +57,16 @@ final class Adoption {
   /**
    * One version of another cluster.
    *
+   * @param isLatest whether it was chosen as the latest of a history
    * @param segments each partition's, oldest first
    */
   record Graph(
-      long source, long version, Catalog catalog, long nextId, List<List<SegmentRef>> segments) {}
+      long source,
+      long version,
+      boolean isLatest,
+      Catalog catalog,
+      long nextId,
+      List<List<SegmentRef>> segments) {}
 
   /**
    * Checks the clocks and the bucket, and readies the cluster for uploads.
@@ -143,7 +149,7 @@ final class Adoption {
       earlier.requireReplaceableBy(graph.catalog);
     }
     RestoreMarks marks = earlier.marks();
-    marks.add(graph.version, graph.catalog);
+    marks.add(graph.version, graph.isLatest, graph.catalog);
     Catalog.Fence everything = session.call(cluster -> adopt(graph, cluster));
     marks.versions().stream().filter(other -> other != graph.version).forEach(marks::remove);
     long version;

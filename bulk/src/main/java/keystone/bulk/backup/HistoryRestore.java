@@ -73,9 +73,9 @@ public final class HistoryRestore implements AutoCloseable {
       ClusterSession session, BlobStore target, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
     RestorePoint point = find(own);
+    EarlierRun earlier = new EarlierRun(session, target, point.layout().clusterId(), progress);
     Optional<RestorePoint> loaded =
-        new EarlierRun(session, target, point.layout().clusterId(), progress)
-            .finish(version -> ifWanted(version, point), () -> {});
+        earlier.finish(version -> ifWanted(version, point, earlier.marks()), () -> {});
     if (loaded.isPresent()) {
       return loaded.get();
     }
@@ -101,11 +101,11 @@ public final class HistoryRestore implements AutoCloseable {
   }
 
   /** A source that goes on writing has had other latest points. */
-  private Optional<RestorePoint> ifWanted(long version, RestorePoint chosen) {
+  private Optional<RestorePoint> ifWanted(long version, RestorePoint chosen, RestoreMarks marks) {
     if (version == chosen.version()) {
       return Optional.of(chosen);
     }
-    return choice.isLatest()
+    return choice.isLatest() && marks.wasLatest(version)
         ? onFiber(() -> new StoredHistory(source).ofVersion(chosen.layout(), version))
         : Optional.empty();
   }
@@ -178,10 +178,11 @@ public final class HistoryRestore implements AutoCloseable {
     loops.close();
   }
 
-  private static Adoption.Graph graphOf(RestorePoint point, List<List<SegmentRef>> segments) {
+  private Adoption.Graph graphOf(RestorePoint point, List<List<SegmentRef>> segments) {
     return new Adoption.Graph(
         point.layout().clusterId(),
         point.version(),
+        choice.isLatest(),
         point.catalog().withoutCommonValues(),
         point.nextId(),
         segments);

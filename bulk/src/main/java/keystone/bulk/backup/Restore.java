@@ -88,7 +88,12 @@ public final class Restore {
     }
     adoption.publish(
         new Adoption.Graph(
-            backup.source().clusterId(), graph.version(), catalog(), graph.nextId(), segments),
+            backup.source().clusterId(),
+            graph.version(),
+            false,
+            catalog(),
+            graph.nextId(),
+            segments),
         () -> {},
         () -> {});
     return backup.summary(file, uploadedBytes.sum());

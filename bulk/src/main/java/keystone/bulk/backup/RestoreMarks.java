@@ -19,14 +19,18 @@ import keystone.store.history.Replay;
  * Says, in a new cluster's bucket, which versions of a source it may have taken the schema of (A9).
  * Once one of them can be attached, the others are gone. Its methods block.
  *
- * <p>A mark is a format byte and a list of strings, one for each thing that the schema declares.
+ * <p>A mark is a format byte, whether the latest point was asked for, and a list of strings, one
+ * for each thing that the schema declares.
  */
 record RestoreMarks(BlobStore blobs, HistoryLayout history, long source) {
   private static final int FORMAT = 1;
 
-  void add(long version, Catalog catalog) {
+  private record Mark(boolean isLatest, List<String> declared) {}
+
+  void add(long version, boolean isLatest, Catalog catalog) {
     ByteWriter out = new ByteWriter();
     out.writeByte(FORMAT);
+    out.writeBoolean(isLatest);
     out.writeList(declaredIn(catalog), (line, to) -> to.writeString(line));
     Copies.await(
         blobs.put(
@@ -40,30 +44,33 @@ record RestoreMarks(BlobStore blobs, HistoryLayout history, long source) {
   }
 
   List<Long> versions() {
-    int start = prefix().length();
+    int start = history.restoring(source).length();
     return all().stream().map(mark -> Long.parseLong(mark.name().substring(start))).toList();
   }
 
   /** Whether all that a catalog declares came with a restore, however far it has been built. */
   boolean accountFor(Catalog present) {
     Set<String> restored = new HashSet<>();
-    for (BlobInfo mark : all()) {
-      int size = Math.toIntExact(mark.sizeBytes());
-      ByteReader in =
-          new ByteReader(
-              Copies.await(Retries.of(() -> blobs.get(mark.name(), 0, size, Replay.PATIENT))));
-      in.readFormat(mark.name(), FORMAT);
-      restored.addAll(in.readList(ByteReader::readString));
-    }
+    all().forEach(mark -> restored.addAll(read(mark).declared()));
     return restored.containsAll(declaredIn(present));
   }
 
-  private String prefix() {
-    return history.restoring(source, 0).replaceAll("0$", "");
+  boolean wasLatest(long version) {
+    String name = history.restoring(source, version);
+    return all().stream().anyMatch(mark -> mark.name().equals(name) && read(mark).isLatest());
+  }
+
+  private Mark read(BlobInfo mark) {
+    int size = Math.toIntExact(mark.sizeBytes());
+    ByteReader in =
+        new ByteReader(
+            Copies.await(Retries.of(() -> blobs.get(mark.name(), 0, size, Replay.PATIENT))));
+    in.readFormat(mark.name(), FORMAT);
+    return new Mark(in.readBoolean(), in.readList(ByteReader::readString));
   }
 
   private List<BlobInfo> all() {
-    return Copies.await(blobs.list(prefix()));
+    return Copies.await(blobs.list(history.restoring(source)));
   }
 
   private static Set<String> declaredIn(Catalog catalog) {

@@ -160,6 +160,19 @@ final class RestoreTest {
   }
 
   @Test
+  void butAnEarlierPointDoesNotPassForTheLatest() {
+    source.run("CALL keystone.checkpoint('old')");
+    source.run("CREATE (:Person {name: 'Bo'})");
+    awaitArchive();
+    BlobStore fatal = fatalAt("history/restores/.*/[1-9][0-9]*");
+    PointChoice old = new PointChoice(Instant.MAX, "old", source.id());
+    assertThatThrownBy(() -> target.restoreByCopy(bucket, fatal, old)).hasMessage("killed");
+
+    assertThatThrownBy(() -> target.restoreByCopy(bucket, latest))
+        .hasMessageContaining("of another time");
+  }
+
+  @Test
   void anUnfinishedBackupIsCalledSo() {
     MemoryBlobStore backups = new MemoryBlobStore(Runnable::run);
     source.backUp(backups, "monday", 1_000, 1);

@@ -24,7 +24,7 @@ import keystone.wire.history.Epoch;
  * H/CLUSTER/changes/FIELDS.asks       one that asks for far ends (D10)
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
  * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
- * history/restores/CLUSTER/from-SOURCE-VERSION  one byte, during a restore's last steps
+ * history/restores/CLUSTER/from-SOURCE-VERSION  its schema, during a restore's last steps
  * history/backups/CLUSTER/FIELDS      the plan of the backup whose description has those fields
  * history/backups/removal-NONCE       the objects that a backup is about to delete
  *
@@ -156,7 +156,12 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
   }
 
   public String restoring(long source, long version) {
-    return restoreFolder() + "from-%016x-%d".formatted(source, version);
+    return restoring(source) + version;
+  }
+
+  /** Starts those names, whatever their version. */
+  public String restoring(long source) {
+    return restoreFolder() + "from-%016x-".formatted(source);
   }
 
   String restoreFolder() {
