@@ -12,4 +12,5 @@ No format changes.
 
 **Not done.** The first search after a large write still indexes all its shorter values in one go.
 
-**Test.** `LongTextsTest`.
+**Test.** `LongTextsTest`, whose four cases fail with the limit lifted. On real processes, a text of 3.6 million characters was found before
+and after a checkpoint. How long a node was held up was not measured there.

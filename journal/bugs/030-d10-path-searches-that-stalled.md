@@ -1,6 +1,8 @@
 # Path searches that timed out or ran out of memory
 
-**Found by** independent testing of earlier fixes, all by models, and left open. Each was seen again with the engine in memory.
+**Found by** independent testing of earlier fixes, all by models, and left open. Each was seen again with the engine in memory. The cycle,
+both searches from a hub, the lower bound, the sort and the slice were also run on real processes, once before and once after. The cycle went from
+8.3 s to 45 ms. The others had failed, and took 1.0 s and 2.4 s from the hub, and under 50 ms on the grid.
 
 | Statement | Cause | Fix |
 |---|---|---|
@@ -27,7 +29,8 @@
 each end, which on a tree is slower than listing. Pages of these statements may change once, at the upgrade.
 
 **Open.** A condition on a whole path that no path passes can ask for a path through every vertex. A repeated group of two edges asks for a
-trail of even length. Both are NP-complete, the second on directed graphs. A slice that leaves out over three elements, and an
+trail of even length. Both are NP-complete, the second on directed graphs. `shortestPath` still reads a hub once for each row, since
+the side that it extends decides which path it gives. A slice that leaves out over three elements, and an
 `ORDER BY length(p)` over several links or in a statement that writes, are planned as before.
 
 **Tests.** `UnboundedSelectorTest`, `PathSearchesTest` and `PrunedPathsTest`, in which 4, 3 and 8 cases failed before. Once, 17,624 generated

@@ -28,10 +28,12 @@ A `MATCH` that tests both a label and a property of a deleted element still drop
 
 **Open.** Neo4j checks a statement with its parameters' types, so a mistyped one is a `SyntaxError` there and mostly a `TypeError` here. Keystone
 checks each text once. Checking it again after a `TypeError` was weighed, and not built: it would change the code for programs that catch it,
-and still differ where no row reaches the parameter. A duration that overflows may also have another status. The 289 statements with nulls
-and the averages of durations were not run again.
+and still differ where no row reaches the parameter. A duration that overflows may also have another status. Of 269 calls with
+null arguments, 18 differ, and each has a literal that Neo4j refuses before it runs, as in `percentileCont(2, null)`. The averages of durations,
+which may be 2 ns apart, were not run again.
 
 **Refusals.** The manual already listed `OPTIONAL CALL`, `coll.sort`, `property_exists` and `UNNECESSARY` as not supported. The last now has
 that error's code. It promised neither ids for `apoc.create.addLabels` nor a path for `fromJsonMap`, and now says so.
 
-**Tests.** Five paragraphs of `known-answers.txt`, from "A search for everything", which failed before, and `GqlStatusTest`.
+**Tests.** Five paragraphs of `known-answers.txt`, from "A search for everything", which failed before, and `GqlStatusTest`. The search was also
+seen to fail and then to pass on real processes.
