@@ -26,4 +26,4 @@ which lets sweeps remove misplaced garbage.
 A restore by copy from a cluster's own bucket has no such check on its source. The simulator has no connections to a store, so the broken variant
 of B10 is caught by the client's test.
 
-**Test.** `SwappedEndpointsTest`, whose six cases failed with the check and the second delete taken out. In the tester's script, every node was ready at the first look, after 15 s.
+**Test.** `SwappedEndpointsTest`, six of whose cases failed with the check and the second delete taken out. In the tester's script, every node was ready at the first look, after 15 s.

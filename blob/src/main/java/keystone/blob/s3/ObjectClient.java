@@ -26,8 +26,8 @@ import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
@@ -309,7 +309,8 @@ final class ObjectClient {
     private void continueAtSameAddress(Call call) {
       Connection next = new Connection();
       next.begin(call, keys, timeoutMillis);
-      next.connect(Stream.ofNullable(address).iterator());
+      InetSocketAddress same = Objects.requireNonNull(address);
+      next.connect(List.of(same).iterator());
     }
 
     private void release(Channel open) {

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import keystone.blob.BlobException;
@@ -114,6 +115,22 @@ class SwappedEndpointsTest {
     store.list("data/").join().forEach(object -> store.delete(object.name()).join());
 
     assertThat(dataOf(wrong)).isEmpty();
+  }
+
+  @Test
+  void aServerThatClosesEveryConnectionStillGetsUploads() {
+    try (MockServer server = new MockServer();
+        BlobStore closing = open(server.uri())) {
+      server.handler =
+          request ->
+              new MockServer.Answer(
+                  200, Map.of("Connection", "close"), MockServer.asS3(request).body());
+      closing.recognizeBy(MARKER);
+
+      closing.put(NAME, ByteBuffer.allocate(1), Priority.DURABILITY).join();
+
+      assertThat(server.begun).containsExactly("GET", "PUT");
+    }
   }
 
   private BlobException.Kind failureToRead(String object) {
