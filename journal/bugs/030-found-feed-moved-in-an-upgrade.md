@@ -12,9 +12,10 @@ With that race forced, and a proxy of each release on one cluster, the old gave 
 tester's own archive was not kept, so that its run met this race is an inference, and was its own guess.
 
 **Fix.** Rule D11: an epoch's level decides, never the proxy's build. The same check now gives equal cursors, `txId`, `seq` and elements, before and
-after `admin finalize`.
+after `admin finalize`. The first fix kept only the places, and the tester's rolling upgrade then met one renewed edge that was an update in one
+release and a creation in the other. So no row of such an epoch counts as expired.
 
 **Cost.** Changes from before `admin finalize` keep 0.3.0's events for expired edges, and its gaps in `txId`. An event's contents are still mended, so
-its `keys`, or a `before` that was hidden or had expired, can differ between the releases.
+its `keys`, or a `before` that was hidden, can differ between the releases.
 
 **Test.** `ChangeFeedTest.eventsFromBeforeAnUpgradeKeepThePlacesThatTheLastReleaseGivesThem`, which fails with the broken variant D11.

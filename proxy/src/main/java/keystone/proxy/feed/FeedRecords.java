@@ -65,8 +65,7 @@ final class FeedRecords implements AutoCloseable {
 
   /** A type's cutoffs as the feed has told them, at the place of the latest record (D8). */
   @Nullable Expiry expiryAt(FeedKey key, int type) {
-    boolean isTold = FeedKey.ofExpiry(key.version(), type, level).isBefore(key);
-    return cutoffs.at(isTold ? key.version() : key.version() - 1, type);
+    return cutoffs.at(key.version(), type);
   }
 
   /** Whether a proxy of release 0.3.0, which opens no sealed cursor, may read the latest record. */

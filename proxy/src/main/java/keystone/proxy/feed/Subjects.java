@@ -164,15 +164,13 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
     Sides stored =
         new Sides(stateOf(edge.type(), edge.before()), stateOf(edge.type(), edge.after()));
     Sides shown = stored.only(endsShowBefore, endsShowAfter);
-    Sides live =
-        shown.only(isLive(edge.before(), parts.expiry), isLive(edge.after(), parts.expiry));
     if (!parts.ofFirstLevel) {
-      return live;
+      return shown.only(isLive(edge.before(), parts.expiry), isLive(edge.after(), parts.expiry));
     }
     boolean isGiven =
         !stored.areSame()
             && (parts.kind == FeedKey.Kind.EDGE_DELETED ? endsShowBefore : endsShowAfter);
-    return (live.areSame() ? shown : live).only(isGiven, isGiven);
+    return shown.only(isGiven, isGiven);
   }
 
   private static boolean isLive(@Nullable PropertyMap row, @Nullable Expiry expiry) {

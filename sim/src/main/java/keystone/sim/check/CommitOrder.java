@@ -30,6 +30,7 @@ public final class CommitOrder {
     if (message instanceof Prepare prepare && !commits.containsKey(prepare.id())) {
       for (Change change : prepare.changes()) {
         if (change instanceof Change.PutVertex put
+            && put.vertex().label() < Catalog.FIRST_INTERNAL_LABEL
             && put.vertex().text() == null
             && put.vertex().key() >= Write.FIRST_NUMBER) {
           undecided.put(prepare.id(), put.vertex().key());

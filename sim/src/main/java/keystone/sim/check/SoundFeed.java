@@ -133,10 +133,7 @@ final class SoundFeed {
     elements.forEach((key, change) -> {
       PropertyMap earlier = cutoffs.unlessExpired(before.get(key), change, any.version());
       PropertyMap later = cutoffs.unlessExpired(rows.get(key), change, any.version());
-      if (earlier == null && later == null && cutoffs.isOfFirstLevel(any.version())) {
-        earlier = before.get(key);
-        later = rows.get(key);
-      }
+
       if (!Objects.equals(state(change, earlier), state(change, later))) {
         all.add(
             new Expected(

@@ -13,8 +13,8 @@ import keystone.wire.history.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cutoffs by which the change feed must judge each commit's edges (D8). They are the true ones,
- * but for the first level's epochs, which know only a sample.
+ * The cutoffs by which the change feed must judge each commit's edges (D8). They are the true ones.
+ * In the first level's epochs it judges by none (D11).
  */
 final class ToldCutoffs {
   private final TreeMap<Long, List<Expiry>> truth = new TreeMap<>(Map.of(0L, List.of()));
@@ -42,14 +42,9 @@ final class ToldCutoffs {
         : row;
   }
 
-  boolean isOfFirstLevel(long version) {
-    return loggedByEnd.ceilingEntry(version) != null;
-  }
-
   private @Nullable Expiry at(long version, int type) {
-    Map.Entry<Long, Epoch> early = loggedByEnd.ceilingEntry(version);
-    return early != null
-        ? early.getValue().cutoffs().at(version - 1, type)
+    return loggedByEnd.ceilingKey(version) != null
+        ? null
         : truth.headMap(version, true).sequencedValues().getLast().stream()
             .filter(expiry -> expiry.type() == type)
             .findAny()
