@@ -69,6 +69,7 @@ final class UniquePass {
   /** How many partitions it scans at once. */
   private int width = 1;
 
+  private long quickestNanos = Long.MAX_VALUE;
   private int takenUntil = Slices.COUNT;
 
   /** The constraint has left the state that the pass is for. */
@@ -187,12 +188,14 @@ final class UniquePass {
 
   private void pass(int from, int to) {
     long startNanos = loop.nowNanos();
-    administration.readPinned(pinned -> scan(pinned, from, to)).drain();
-    width =
-        Math.clamp(
-            (to - from) * SLICE_NANOS / (1 + loop.nowNanos() - startNanos),
-            1,
-            (to - from) * MOST_GROWTH);
+    Backlog backlog = administration.readPinned(pinned -> scan(pinned, from, to));
+    backlog.drain();
+    long tookNanos = 1 + loop.nowNanos() - startNanos;
+    quickestNanos = Math.min(quickestNanos, tookNanos);
+    // With few rows the time goes to round trips, which a narrower pass would only multiply.
+    long room = Math.min(MOST_GROWTH, MOST_VERTICES / (1 + backlog.rowCount));
+    long aimNanos = Math.max(SLICE_NANOS, room * quickestNanos);
+    width = Math.clamp((to - from) * aimNanos / tookNanos, 1, (to - from) * MOST_GROWTH);
   }
 
   private Backlog scan(Administration.Pinned pinned, int from, int to) {
@@ -249,6 +252,7 @@ final class UniquePass {
   private final class Backlog {
     private final Queue<Runnable> steps = new ArrayDeque<>();
     private long sizeBytes;
+    private long rowCount;
 
     <T> void scan(
         Administration.Reader slice,
@@ -263,6 +267,7 @@ final class UniquePass {
             waiting.addAll(found.apply(chunk));
             commitWhileAtLeast(MOST_VERTICES, waiting, work);
           });
+          rowCount += chunk.size();
           sizeBytes += Footprint.ofChunk(chunk);
           if (sizeBytes > BACKLOG_BYTES) {
             drain();
