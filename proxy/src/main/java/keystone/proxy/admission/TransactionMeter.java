@@ -226,7 +226,7 @@ public final class TransactionMeter implements Meter {
     return true;
   }
 
-  /** The step is waiting for something that other teams have no part in. */
+  @Override
   public void excuseStep() {
     stepExcused = true;
   }

@@ -48,7 +48,7 @@ public record Fences(
       return;
     }
     long sinceNanos = loop.nowNanos();
-    for (Catalog seen = planned; ; lifeline.sleep(POLL_NANOS)) {
+    for (Catalog seen = planned; ; lifeline.sleepForJob(POLL_NANOS)) {
       Catalog latest = directory.latestCatalog();
       long waitedNanos = loop.nowNanos() - sinceNanos;
       if (latest.version() != seen.version() && obstacleIn(latest, latest) == null) {

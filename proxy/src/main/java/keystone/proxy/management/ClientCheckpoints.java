@@ -79,7 +79,7 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
     HistoryState before = look();
     // A new cluster has no limit until it has chosen its bucket.
     while (before.maxKeepSeconds() == 0) {
-      client.caller().lifeline().sleep(ClientManagement.CATALOG_POLL_NANOS);
+      client.caller().lifeline().sleepForJob(ClientManagement.CATALOG_POLL_NANOS);
       before = look();
     }
     if (before.named(name).isPresent()) {
@@ -98,7 +98,7 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
           }
         });
     while (!find(name, look()).isReady()) {
-      client.caller().lifeline().sleep(ClientManagement.CATALOG_POLL_NANOS);
+      client.caller().lifeline().sleepForJob(ClientManagement.CATALOG_POLL_NANOS);
     }
   }
 

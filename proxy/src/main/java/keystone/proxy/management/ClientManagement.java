@@ -106,7 +106,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
           attempt.releaseSnapshot();
           letGo = true;
         }
-        caller.lifeline().sleep(CATALOG_POLL_NANOS);
+        caller.lifeline().sleepForJob(CATALOG_POLL_NANOS);
       }
     }
     if (letGo) {
@@ -119,7 +119,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   /** Lookups are exact without them, so a node that is slow to gather is not waited for long. */
   private void awaitLocators() {
     for (int polls = 0; polls < MOST_LOCATOR_POLLS && !services.locators().refresh(); polls++) {
-      caller.lifeline().sleep(CATALOG_POLL_NANOS);
+      caller.lifeline().sleepForJob(CATALOG_POLL_NANOS);
     }
   }
 

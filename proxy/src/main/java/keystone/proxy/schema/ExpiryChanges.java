@@ -141,7 +141,7 @@ public record ExpiryChanges(
             ErrorCode.ARGUMENT,
             "A cutoff cannot lie in the future, since new edges would expire. " + describe(now));
       }
-      lifeline.sleep(POLL_NANOS);
+      lifeline.sleepForJob(POLL_NANOS);
     }
   }
 

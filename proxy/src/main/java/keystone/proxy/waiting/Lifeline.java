@@ -166,6 +166,12 @@ public final class Lifeline {
     awaitAtMost(nanos, () -> false);
   }
 
+  /** Between looks at a job, such as a build. Its length is no sign of an overload. */
+  public void sleepForJob(long nanos) {
+    meter.excuseStep();
+    sleep(nanos);
+  }
+
   /** As {@link #await}, but returns after so long in any case. */
   public void awaitAtMost(long nanos, BooleanSupplier ready) {
     boolean[] due = {false};

@@ -16,6 +16,9 @@ public interface Meter {
   /** Counts changes that have been sent to their primaries. */
   default void addWrites(int changes, long bytes) {}
 
+  /** The step is waiting for something that other teams have no part in. */
+  default void excuseStep() {}
+
   /** Holds the calling fiber back while its team has used more than it may. */
   default void pace(long nowNanos) {}
 }
