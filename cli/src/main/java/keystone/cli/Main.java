@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import keystone.blob.BlobException;
 import keystone.cli.admin.AdminCommands;
@@ -43,31 +44,32 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    usageHelpWidth = 100,
-    subcommands = {
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      RehearseCommand.class,
-      AdminCommands.class,
-      QueryCommand.class,
-      ShellCommand.class,
-      UserCommands.class,
-      TeamCommands.class,
-      ProxyCommand.class,
-      BlobCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      DirectoryCommand.class,
-      StorageCommand.class,
-      CertificatesCommand.class,
-    })
+    usageHelpWidth = 100)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          RehearseCommand.class,
+          AdminCommands.class,
+          QueryCommand.class,
+          ShellCommand.class,
+          UserCommands.class,
+          TeamCommands.class,
+          ProxyCommand.class,
+          BlobCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          DirectoryCommand.class,
+          StorageCommand.class,
+          CertificatesCommand.class);
+
   @CommandLine.Mixin private SecurityOptions security = new SecurityOptions();
 
-  private Main() {}
+  Main() {}
 
   static final class Version implements CommandLine.IVersionProvider {
     @Override
@@ -80,7 +82,7 @@ public final class Main {
     ActiveLevel.OF_THIS_PROCESS.onRefusal(Main::endAsRefused);
     HostNames.shortenCaching();
     Main main = new Main();
-    CommandLine commandLine = new CommandLine(main);
+    CommandLine commandLine = main.parserFor(List.of(args));
     commandLine
         .getCommandSpec()
         .usageMessage()
@@ -95,6 +97,21 @@ public final class Main {
             .setParameterExceptionHandler((failure, _) -> reportBadFlags(failure))
             .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
             .execute(args));
+  }
+
+  /**
+   * A parser of only the command that the words begin with, or else of all. Building them all would
+   * be the largest part of a server's start. See journal/start-up.md.
+   */
+  public CommandLine parserFor(List<String> words) {
+    String first = words.isEmpty() ? "" : words.getFirst();
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    CommandLine parser = new CommandLine(this);
+    (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
+    return parser;
   }
 
   private int execute(CommandLine.ParseResult parsed) {

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import keystone.cli.CommandFailure;
+import keystone.cli.Main;
 import keystone.node.StorageSettings;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -80,7 +80,8 @@ public final class RehearseCommand implements Callable<Integer> {
   }
 
   private int execute(List<String> words) {
-    return new CommandLine(spec.root().userObject()).execute(words.toArray(String[]::new));
+    Main main = (Main) spec.root().userObject();
+    return main.parserFor(words).execute(words.toArray(String[]::new));
   }
 
   private static String statements() throws IOException {
