@@ -100,9 +100,13 @@ final class SightInFeedTest {
 
   @Test
   void everyShardGetsItsShareOfManyEdges() {
-    root(DENY, "CREATE (:A:Sealed {id: 0})");
+    root("CREATE (:A:Sealed {id: 0})");
     addEdges(1_200);
-    root("MATCH (a:A {id: 0}) REMOVE a:Sealed");
+    OpenTransaction older = new OpenTransaction(cluster, 0, cluster.identityOf("root"));
+    older.run("MATCH (a:A {id: 0}) RETURN a.id");
+    root(DENY);
+    older.run("MATCH (a:A {id: 0}) REMOVE a:Sealed");
+    assertThat(older.commit()).isEqualTo("ok");
     assertThat(
             ann(
                 "CALL db.cdc.earliest() YIELD id AS first UNWIND range(0, 3) AS shard CALL keystone.changes(first, [{select: 'r', operation: 'c'}], shard, 4) YIELD event RETURN count(*), count(DISTINCT event.start.keys), count(DISTINCT shard)"))
