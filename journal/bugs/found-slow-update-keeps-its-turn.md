@@ -1,6 +1,6 @@
 # A slow update keeps others on its proxy waiting until they fail
 
-**Found by** independent testing of the fixes for starved writers (a model). **Open**, and older than those fixes.
+**Found by** independent testing of the fixes for starved writers (a model). It is older than those fixes, and has [since been fixed](030-d10-slow-updates.md).
 
 **How it shows.** Beside an update of about 25 s, 74 of 175 increments of its vertex on the same proxy failed as retryable, after 20 s.
 
@@ -18,4 +18,4 @@ and each makes some case worse.
 
 The two known issues of `SlowUpdateTest` thus ask for opposite things. Conflicts by property would spare rivals that write other properties, but not these increments.
 
-**Test.** `SlowUpdateTest.aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds`, which is expected to fail.
+**Test.** `SlowUpdateTest.aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds`, which was expected to fail.

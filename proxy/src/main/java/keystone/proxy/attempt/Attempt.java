@@ -1,5 +1,7 @@
 package keystone.proxy.attempt;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.Collections;
@@ -75,7 +77,7 @@ public final class Attempt implements Graph {
   private final Lifeline lifeline;
   private final Inputs inputs;
 
-  private final ReadView view;
+  private ReadView view;
   private final @Nullable Present present;
   private final MemoryBudget.Account memory;
   private final WriteSet writes = new WriteSet();
@@ -87,6 +89,9 @@ public final class Attempt implements Graph {
   private long chargedWriteBytes;
   private boolean hasRead;
   private @Nullable Catalog answeredUnder;
+
+  /** Null unless it is expected to run for long. */
+  private @Nullable ReadLog log;
 
   /** Null until a statement touches it. */
   private @Nullable CatalogDraft draft;
@@ -230,6 +235,47 @@ public final class Attempt implements Graph {
         && !(mode instanceof AttemptMode.Batched);
   }
 
+  /** Lets it move to a later snapshot. Call it before the first read. */
+  public void logReads() {
+    log = speculation == null && present == null ? new ReadLog(memory, lifeline) : null;
+  }
+
+  public boolean mayMove() {
+    return log != null && log.isWhole() && draft == null && stagedVertices().isEmpty();
+  }
+
+  /**
+   * Moves to a new snapshot, if it would have made the same changes there (I5). Otherwise it must
+   * be released.
+   */
+  public boolean tryToMove() {
+    Catalog seen = snapshot().catalog();
+    Snapshot later = services.directory().awaitSnapshot(lifeline);
+    view.close();
+    view = viewOf(later, lifeline.meter() instanceof TransactionMeter meter ? meter : null);
+    catalog = later.catalog();
+    return isStillAsSeen(seen)
+        && hasOnlyNamesOf(seen)
+        && requireNonNull(log)
+            .holdsIn(
+                (spec, input, own) -> ask(spec.withoutExpired(catalog), input, own, Guess.NONE),
+                catalog);
+  }
+
+  @Override
+  public void noteUse(VertexId vertex, int property) {
+    if (log != null) {
+      log.noteUse(vertex, property);
+    }
+  }
+
+  /** A statement does not ask storage about a name that the catalog lacks. */
+  private boolean hasOnlyNamesOf(Catalog seen) {
+    return catalog.labels().names().equals(seen.labels().names())
+        && catalog.types().names().equals(seen.types().names())
+        && catalog.properties().names().equals(seen.properties().names());
+  }
+
   /** Comes before a long wait, after which it reads no more. A snapshot holds flushes back. */
   public void releaseSnapshot() {
     view.close();
@@ -335,6 +381,12 @@ public final class Attempt implements Graph {
     if (presumed != null) {
       return presumed;
     }
+    return log == null
+        ? ask(spec, input, own, guess)
+        : log.open((_, _, _) -> ask(spec, input, own, guess), planned, input, own);
+  }
+
+  private Read ask(ReadSpec spec, ReadInput input, List<Change> own, Guess guess) {
     return spec instanceof ReadSpec.Fetch fetch && own.isEmpty()
         ? FilteredFetch.open(
             fetch,
@@ -474,6 +526,9 @@ public final class Attempt implements Graph {
   @Override
   public Management management() {
     requireUpToDate();
+    if (log != null) {
+      log.lose();
+    }
     return caller.management(this);
   }
 

@@ -36,7 +36,7 @@ public final class Contention {
   private static final long LABELS_EDGES = 2L << Integer.SIZE;
 
   private static final Comparator<Turn> OLDEST_FIRST =
-      Comparator.<Turn>comparingLong(turn -> turn.lifeline.startNanos())
+      Comparator.<Turn>comparingLong(turn -> turn.sinceNanos)
           .thenComparingLong(turn -> turn.arrival);
 
   /** An element is a key while someone has the turn at it. */
@@ -60,10 +60,12 @@ public final class Contention {
     private final long element;
     private final Loop loop;
     private final Lifeline lifeline;
+    private final long sinceNanos;
     private long arrival;
     private volatile boolean granted;
 
-    private Turn(long element, Loop loop, Lifeline lifeline) {
+    private Turn(long element, Loop loop, Lifeline lifeline, long sinceNanos) {
+      this.sinceNanos = sinceNanos;
       this.element = element;
       this.loop = loop;
       this.lifeline = lifeline;
@@ -84,10 +86,19 @@ public final class Contention {
 
   /** Waits for the turn at an element. The caller must hold no other. */
   public Turn awaitTurn(long element, Loop loop, Lifeline lifeline) {
-    Turn turn = new Turn(element, loop, lifeline);
+    return await(new Turn(element, loop, lifeline, lifeline.startNanos()));
+  }
+
+  /** As {@link #awaitTurn}, but behind every transaction that has begun so far. */
+  public Turn awaitLastTurn(long element, Loop loop, Lifeline lifeline) {
+    return await(new Turn(element, loop, lifeline, loop.nowNanos()));
+  }
+
+  private Turn await(Turn turn) {
     join(turn);
     try {
-      lifeline.awaitCluster(() -> turn.granted, "other transactions that change the same data");
+      turn.lifeline.awaitCluster(
+          () -> turn.granted, "other transactions that change the same data");
     } catch (RuntimeException e) {
       turn.close();
       throw e;
@@ -111,7 +122,7 @@ public final class Contention {
         if (isExclusive(change)) {
           throw new Conflict(element, List.of(change));
         }
-        waitBriefly(new Turn(element, loop, lifeline));
+        waitBriefly(new Turn(element, loop, lifeline, lifeline.startNanos()));
         return;
       }
     }

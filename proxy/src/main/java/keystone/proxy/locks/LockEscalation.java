@@ -21,7 +21,6 @@ import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that one transaction holds against its rivals. Each step up costs them more, so a statement
@@ -30,11 +29,13 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * It holds                     Once                                Until
  * its pending writes           they are prepared (W2, W12)         they are decided, or lapse
- * a turn in this proxy's queue it has lost a conflict              the step ends
+ * a turn in this proxy's queue it has lost a conflict              the step ends, or it lapses
  * locks on its rows            it has lost two, and a second (I4)  the step ends, or they lapse
  * locks on their labels        it has lost even so (I4)            the same
  * locks on what it deletes     it has lost three, or stages (I3)   the vertices are gone
  * </pre>
+ *
+ * <p>A run that is too long for rivals to wait out both a turn and a lock gets the lock at once.
  *
  * <p>It releases its turn and its locks before it waits for another's, so there is no deadlock.
  */
@@ -54,7 +55,7 @@ public final class LockEscalation {
   private final PendingWrites pending;
   private final RowLocks rows;
   private final OwnLock vertices;
-  private Contention.@Nullable Turn turn;
+  private final OwnTurn turn;
 
   /**
    * Whether a commit may have listed the locked vertices for deletion, so that they stay locked.
@@ -82,6 +83,7 @@ public final class LockEscalation {
     this.pending = new PendingWrites(loop, directory, committer, lifeline);
     this.rows = new RowLocks(loop, directory, lifeline);
     this.vertices = new OwnLock(loop, directory, lifeline, false);
+    this.turn = new OwnTurn(loop, queues, lifeline);
   }
 
   public PendingWrites pending() {
@@ -102,7 +104,7 @@ public final class LockEscalation {
     mayBeListed = !attempt.stagedVertices().isEmpty();
     lastPrepared = changes;
     // One that holds anything is what the queue is waiting for.
-    if (mayGiveWay && turn == null && !holdsLock() && !pending.exist()) {
+    if (mayGiveWay && !turn.isHeld() && !holdsLock() && !pending.exist()) {
       queues.giveWay(changes, loop, lifeline);
     }
     pending.prepare(attempt, changes);
@@ -114,12 +116,23 @@ public final class LockEscalation {
   public void escalate(Conflict conflict, long ranNanos) {
     firstLossNanos = losses++ == 0 ? loop.nowNanos() : firstLossNanos;
     lostNanos += ranNanos;
-    if (losses >= LOSSES_BEFORE_ROWS
-        && lostNanos >= STARVED_NANOS
-        && ranNanos < RetryPolicy.LONGEST_LOCK_NANOS) {
-      rows.widen(conflict.changes(), lastPrepared);
+    boolean isTooLongForBoth = !isWorthAWait(2 * ranNanos);
+    if (isTooLongForBoth || (losses >= LOSSES_BEFORE_ROWS && lostNanos >= STARVED_NANOS)) {
+      lockRows(conflict, ranNanos);
     }
-    queueAt(holdsLock() ? Conflict.NO_ELEMENT : conflict.element());
+    queueAt(isWorthAWait(ranNanos) && !holdsLock() ? conflict.element() : Conflict.NO_ELEMENT);
+  }
+
+  /** Locks the rows that it has lost on, for work that took so long before, if they would last. */
+  public void lockRows(Conflict conflict, long workNanos) {
+    if (isWorthAWait(workNanos)) {
+      rows.widen(conflict.changes(), lastPrepared, turn.makeTimeFor(2 * workNanos));
+    } else {
+      rows.release();
+    }
+    if (holdsLock()) {
+      queueAt(Conflict.NO_ELEMENT);
+    }
   }
 
   /** Call it when a statement or a commit has ended, in whatever way. */
@@ -193,23 +206,25 @@ public final class LockEscalation {
     return all;
   }
 
+  private static boolean isWorthAWait(long workNanos) {
+    return workNanos < RetryPolicy.LONGEST_LOCK_NANOS;
+  }
+
   private boolean holdsLock() {
     return vertices.isHeld() || rows.areHeld();
   }
 
   private void queueAt(long element) {
-    if (turn != null && turn.element() != element) {
-      turn.close();
-      turn = null;
-    }
-    if (turn == null && element != Conflict.NO_ELEMENT) {
-      turn = queues.awaitTurn(element, loop, lifeline);
+    if (element == Conflict.NO_ELEMENT) {
+      turn.release();
+    } else {
+      turn.take(element);
     }
     tellMeter();
   }
 
   /** It must not sleep for its team's quota while other teams may be waiting for it. */
   private void tellMeter() {
-    meter.setHoldsOthersUp(turn != null || holdsLock());
+    meter.setHoldsOthersUp(turn.isHeld() || holdsLock());
   }
 }

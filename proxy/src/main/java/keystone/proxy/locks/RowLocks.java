@@ -11,7 +11,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.commit.Contention;
-import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +53,11 @@ final class RowLocks {
     byLabel = false;
   }
 
-  /** Takes the changes that lost a conflict, and all of those that were prepared with them. */
-  void widen(List<Change> refused, List<Change> changes) {
+  /**
+   * Takes the changes that lost a conflict, all of those that were prepared with them, and the time
+   * after which a new lock lapses.
+   */
+  void widen(List<Change> refused, List<Change> changes, long lapseNanos) {
     List<Change> held = lockable(refused, changes);
     List<Long> rows =
         held.stream()
@@ -83,7 +85,7 @@ final class RowLocks {
     }
     if (!lock.isHeld()) {
       release();
-      lapse = loop.schedule(RetryPolicy.LONGEST_LOCK_NANOS, this::release);
+      lapse = loop.schedule(lapseNanos, this::release);
     }
     lock.acquire(digests);
     if (lock.isHeld()) {

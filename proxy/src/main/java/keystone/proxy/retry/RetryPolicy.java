@@ -28,6 +28,7 @@ public final class RetryPolicy {
   private long backoffNanos;
   private int longLosses;
   private int declines;
+  private boolean wasTooOld;
 
   /** What to do after a failed attempt. */
   public sealed interface Retry {
@@ -68,6 +69,10 @@ public final class RetryPolicy {
             declines++;
             yield afterBackoff();
           }
+          case TooOld _ -> {
+            wasTooOld = true;
+            yield isLastLongLoss(ranNanos) ? new Retry.GiveUp() : afterBackoff();
+          }
           case StaleSnapshot stale -> {
             // A wait before the first failure was never counted.
             excuse(Math.min(stale.waitedNanos(), loop.nowNanos() - firstFailureNanos));
@@ -102,13 +107,23 @@ public final class RetryPolicy {
     return declines > MOST_BLIND_DECLINES;
   }
 
-  private Retry afterConflict(Conflict conflict, long ranNanos) {
-    // No lock could have spared so long a run, and its time is no cause to give up (I4).
+  /** Whether a replay may well fail for its length alone, and so should log its reads (I5). */
+  public boolean expectsLongRun() {
+    return longLosses > 0 || wasTooOld;
+  }
+
+  /** No lock could have spared so long a run, and its time is no cause to give up (I4). */
+  private boolean isLastLongLoss(long ranNanos) {
     if (ranNanos >= LONGEST_LOCK_NANOS * 9 / 10) {
-      if (++longLosses == MOST_LONG_LOSSES) {
-        return new Retry.GiveUp();
-      }
+      longLosses++;
       restart();
+    }
+    return longLosses == MOST_LONG_LOSSES;
+  }
+
+  private Retry afterConflict(Conflict conflict, long ranNanos) {
+    if (isLastLongLoss(ranNanos)) {
+      return new Retry.GiveUp();
     }
     boolean queues = conflict.element() != Conflict.NO_ELEMENT;
     return isOutOfPatience()

@@ -8,7 +8,7 @@ import keystone.model.KeystoneException;
  * reaches a client only if a replay is impossible, or the {@link RetryPolicy} gives up.
  */
 public abstract sealed class RetryReason extends KeystoneException
-    permits Conflict, Declined, NoRoom, StaleSnapshot, Unconfirmed, WaitEnded {
+    permits Conflict, Declined, NoRoom, StaleSnapshot, TooOld, Unconfirmed, WaitEnded {
   private static final long serialVersionUID = 1L;
 
   RetryReason(ErrorCode code, String why) {

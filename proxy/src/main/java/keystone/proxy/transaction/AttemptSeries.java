@@ -30,6 +30,7 @@ import keystone.proxy.retry.NoRoom;
 import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
+import keystone.proxy.retry.TooOld;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  * the client notices only the delay.
  */
 final class AttemptSeries {
+  /** Enough for its locks to widen from rows to labels. */
+  private static final int MOST_MOVES = 3;
+
   final Lifeline lifeline;
   final TransactionMeter meter;
   final Inputs inputs;
@@ -250,10 +254,19 @@ final class AttemptSeries {
     meter.stop();
     boolean usesKey = idempotencyKey != null && !current.writes().cancelsOut();
     List<Change> changes = current.finalChanges(usesKey ? idempotencyKey : null);
-    if (!changes.isEmpty()) {
-      locks().prepare(current, changes, history.isReplayable());
+    if (changes.isEmpty()) {
+      return false;
     }
-    return !changes.isEmpty();
+    for (int moves = 0; ; moves++) {
+      try {
+        locks().prepare(current, changes, history.isReplayable());
+        return true;
+      } catch (Conflict | TooOld reason) {
+        if (moves == MOST_MOVES || !current.mayMove() || !tryToOvertake(current, reason)) {
+          throw reason;
+        }
+      }
+    }
   }
 
   /** The attempt in which a statement has just succeeded. */
@@ -280,6 +293,30 @@ final class AttemptSeries {
     }
     meter.close();
     services.watchdog().forget(lifeline);
+  }
+
+  /**
+   * Moves a long attempt past what it has lost to (I5). A first move shows that this can be done,
+   * and how long it takes, before any rival has to wait for one.
+   */
+  private boolean tryToOvertake(Attempt current, RetryReason reason) {
+    long begunNanos = graph.loop().nowNanos();
+    if (!tryToMove(current)) {
+      return false;
+    }
+    if (reason instanceof Conflict conflict) {
+      locks().lockRows(conflict, graph.loop().nowNanos() - begunNanos);
+      return tryToMove(current);
+    }
+    return true;
+  }
+
+  private boolean tryToMove(Attempt current) {
+    meter.start();
+    boolean moved = current.tryToMove();
+    meter.stop();
+    version = current.snapshot().version();
+    return moved;
   }
 
   /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
@@ -319,6 +356,9 @@ final class AttemptSeries {
     attempt = fresh;
     if (retries != null && retries.forgoesBlindness()) {
       fresh.writes().noteCatalogRead();
+    }
+    if (retries != null && retries.expectsLongRun()) {
+      fresh.logReads();
     }
     Administration.requireFormed(snapshot);
     meter.start();

@@ -27,6 +27,7 @@ import keystone.model.read.Rows;
 import keystone.model.value.EdgeValue;
 import keystone.query.batch.Batch;
 import keystone.query.graph.Footprint;
+import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +156,12 @@ public final class Entities {
 
   /** A vertex's stored properties, which leave out its key. Fetches them if need be. */
   public PropertyMap row(VertexId vertex) {
+    return row(vertex, Graph.EVERY_PROPERTY);
+  }
+
+  /** The same, for a caller that looks only at one property, and at marks. */
+  private PropertyMap row(VertexId vertex, int property) {
+    execution.graph().noteUse(vertex, property);
     if (isMissing(vertex)) {
       load(List.of(vertex));
     }
@@ -278,14 +285,14 @@ public final class Entities {
   public @Nullable Object property(VertexId vertex, int property) {
     return isKey(vertex, property) && !isDeleted(vertex)
         ? vertex.keyValue()
-        : row(vertex).get(property);
+        : row(vertex, property).get(property);
   }
 
   /** A vertex's labels. Fetches its row if need be. */
   public List<String> labels(VertexId vertex) {
     return goneVertices.contains(vertex)
         ? List.of()
-        : LabelMarks.labelsOf(vertex.label(), row(vertex), execution.catalog());
+        : LabelMarks.labelsOf(vertex.label(), row(vertex, Catalog.UNKNOWN), execution.catalog());
   }
 
   /** All of a vertex's properties by name, its key among them. */

@@ -99,8 +99,10 @@ final class SortedScan implements Read {
     try (Read read = open.apply(whole)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         take(rows, visibility, firstDropped);
-        while (places.size() > 1 && (places.size() / 2 >= wantedRows || memory.bytes() > windowBytes)) {
-          firstDropped = keepFirst(Math.min(places.size() / 2, wantedRows)); }
+        while (places.size() > 1
+            && (places.size() / 2 >= wantedRows || memory.bytes() > windowBytes)) {
+          firstDropped = keepFirst(Math.min(places.size() / 2, wantedRows));
+        }
         execution.checkpoint();
       }
     }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * KeystoneException}, which ends the statement.
  */
 public interface Graph {
+  /** For {@link #noteUse}. */
+  int EVERY_PROPERTY = Integer.MIN_VALUE;
+
   /** A vertex with more edge halves is never deleted in one transaction, if it can be staged. */
   int MOST_HALVES_AT_ONCE = 100_000;
 
@@ -92,6 +95,12 @@ public interface Graph {
 
   /** The transaction's buffered changes. The same object for all of its statements. */
   WriteSet writes();
+
+  /**
+   * Must hear of each property that a statement takes from a fetched whole row, apart from the
+   * marks of labels. The others may have changed by the time of its commit (I5).
+   */
+  default void noteUse(VertexId vertex, int property) {}
 
   /** Whether a later statement may yet give an element what a constraint requires. */
   default boolean mayRunMoreStatements() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -131,30 +132,72 @@ final class SlowUpdateTest {
   }
 
   @Test
-  @Tag("known-issue")
   void oneThatTakesOverTenSecondsCommitsToo() {
     CompletableFuture<String> update = start(0, afterHops(80));
     touchUntilDone(update, 1);
 
-    assertThat(update).isDone();
-    boolean committed = !update.isCompletedExceptionally();
-    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo(committed ? "[1]" : "[0]");
-    if (!committed) {
-      assertConflict(update);
+    assertThat(update).isCompleted();
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score, a.seen > 0")).isEqualTo("[1, true]");
+    assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
+    assertThat(cluster.catalog().locks()).isEmpty();
+  }
+
+  /** Each rival also writes the account, so the update must see all that commit before it (I5). */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.seen                                  | SET a.seen = %d
+          a.score                                 | SET a.score = %d
+          size(labels([a][0])) - 1                | SET a:L%d
+          b.seen                                  | MATCH (b:A {id: 81}) SET b.seen = %d
+          properties(b).seen                      | MATCH (b:A {id: 81}) SET b.seen = %d
+          COUNT { (a)<-[:T]-() }                  | MATCH (b:A {id: 100}) CREATE (b)-[:T {seen: %d}]->(a)
+          COUNT { MATCH (c:A) WHERE c.seen < 0 }  | CREATE (:A {id: 100 + %d, seen: -1})
+          COUNT { (:A {id: 102}) } + 1            | CREATE (:A {id: 100 + %d})
+          COUNT { (a)-[:NEW2]->() } + 1           | CREATE (a)-[:NEW%d]->(a)
+          """)
+  void aLongOneMissesNoChangeOfWhatItRead(String rivalsSeen, String rival) {
+    cluster.run(1, "MATCH (a:A {id: 100}) SET a:L1:L2, a.other = 0");
+    CompletableFuture<String> update =
+        start(
+            0,
+            ACCOUNT
+                + "MATCH (a)-[:T*80]->(b) SET a.score = 0 * a.score + 10 * ("
+                + rivalsSeen
+                + ")");
+    for (int run = 1; run <= 2; run++) {
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      cluster.run(1, ACCOUNT + rival.formatted(run) + " SET a.other = 1");
     }
-    assumeTrue(committed, "Known issue: no writer is kept waiting for so long an update");
+    cluster.await(update);
+
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[20]");
   }
 
   /** In an overload, a quick statement's runs take as long. */
   @Test
   void oneThatKeepsLosingLongRunsMayBeRetried() {
     CompletableFuture<String> update = start(0, afterHops(80));
-    touchUntilDone(update, 1);
+    int increments = incrementUntilDone(update);
 
     assertThat(update).isDone();
     assertConflict(update);
-    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[0]");
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[" + increments + "]");
     assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aLongOneCommitsThoughWhatItReadsKeepsChanging() {
+    CompletableFuture<String> update = start(0, afterHops(80));
+    int increments = incrementUntilDone(update);
+
+    assumeTrue(
+        !update.isCompletedExceptionally(),
+        "Known issue: no writer is kept waiting for so long an update");
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[" + (increments + 1) + "]");
   }
 
   @Test
@@ -172,37 +215,50 @@ final class SlowUpdateTest {
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
   }
 
-  @Test
-  @Tag("known-issue")
-  void aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds() {
-    CompletableFuture<String> update = start(0, afterHops(99));
+  /** An explicit transaction's commit loses at once, and so takes a turn for a long replay. */
+  @ParameterizedTest
+  @CsvSource({"99, false, false", "99, true, false", "50, false, true", "50, true, true"})
+  void aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds(
+      int hops, boolean explicit, boolean commits) {
+    CompletableFuture<String> update =
+        explicit ? startExplicit(afterHops(hops)) : start(0, afterHops(hops));
     cluster.simulation.runFor(Duration.ofSeconds(5));
     touch(1);
     long longestNanos = 0;
-    List<CompletableFuture<String>> increments = new ArrayList<>(List.of(update));
+    List<CompletableFuture<String>> increments = new ArrayList<>();
     while (!update.isDone()) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       long startNanos = cluster.simulation.nowNanos();
       List<CompletableFuture<String>> rivals =
           List.of(start(0, ACCOUNT + SCORE), start(0, ACCOUNT + SCORE));
       increments.addAll(rivals);
-      while (!rivals.stream().allMatch(CompletableFuture::isDone)) {
+      for (int tenths = 0; !rivals.stream().allMatch(CompletableFuture::isDone); tenths++) {
+        if (commits && tenths == 30) {
+          // The update has its turn, loses even so, and goes on to a lock.
+          var _ = start(1, ACCOUNT + "SET a.seen = timestamp()");
+        }
         cluster.simulation.runFor(Duration.ofMillis(100));
       }
       longestNanos = Math.max(longestNanos, cluster.simulation.nowNanos() - startNanos);
     }
 
-    List<CompletableFuture<String>> failed =
-        increments.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
-    assertThat(failed)
-        .allSatisfy(rival ->
-            assertThat(rival.exceptionNow())
-                .hasMessageContaining("other transactions that change the same data"));
+    assertThat(increments).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(Duration.ofNanos(longestNanos)).isPositive().isLessThan(Duration.ofSeconds(12));
+    if (!commits) {
+      assertConflict(update);
+    }
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score"))
-        .isEqualTo("[" + (increments.size() - failed.size()) + "]");
-    assertThat(Duration.ofNanos(longestNanos)).isPositive().isLessThan(Duration.ofSeconds(25));
-    assumeTrue(
-        longestNanos < Duration.ofSeconds(12).toNanos(), "Known issue: its turn does not lapse");
+        .isEqualTo("[" + (increments.size() + (commits ? 1 : 0)) + "]");
+  }
+
+  private CompletableFuture<String> startExplicit(String statement) {
+    return cluster.start(
+        0,
+        transaction -> {
+          String rows = CalmCluster.step(transaction, statement, Map.of());
+          transaction.commit();
+          return rows;
+        });
   }
 
   private void assertConflict(CompletableFuture<String> update) {
@@ -237,9 +293,22 @@ final class SlowUpdateTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
+  private int incrementUntilDone(CompletableFuture<String> update) {
+    int increments = 0;
+    for (; increments < 1_000 && !update.isDone(); increments++) {
+      runRival(ACCOUNT + SCORE);
+      cluster.simulation.runFor(Duration.ofMillis(50));
+    }
+    return increments;
+  }
+
   private void touch(int id) {
+    runRival("MATCH (a:A {id: " + id + "}) SET a.seen = timestamp()");
+  }
+
+  private void runRival(String statement) {
     long startNanos = cluster.simulation.nowNanos();
-    cluster.run(1, "MATCH (a:A {id: " + id + "}) SET a.seen = timestamp()");
+    cluster.run(1, statement);
     longestWaitNanos = Math.max(longestWaitNanos, cluster.simulation.nowNanos() - startNanos);
   }
 

@@ -29,6 +29,23 @@ final class SlowWriteBesideFlushesTest {
     assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[41]");
   }
 
+  /** Primaries cannot check so old a snapshot, so its replay moves to a new one (I5). */
+  @Test
+  void soDoesOneOfOverAMinute() {
+    CompletableFuture<String> write =
+        startSlowWrite(
+            "MATCH (a:A {id: 1}) "
+                + "MATCH (a)-[:T*40]->(b) MATCH (b)<-[:T*40]-(c) WITH c AS a ".repeat(6)
+                + "SET a.n = a.n + 1");
+    for (int i = 0; i < 2_000 && !write.isDone(); i++) {
+      cluster.run(1, "MERGE (a:A {id: 0}) SET a.text = '" + "x".repeat(8_000) + "'");
+      cluster.simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(write).isCompleted();
+    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[1]");
+  }
+
   /** They would fill their team's share during each of its runs (W14). */
   @ParameterizedTest
   @ValueSource(ints = {2, 8, 40})
