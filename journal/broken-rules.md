@@ -189,6 +189,7 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | T7g | A second statement goes on without a recheck | `EarlyReadTest` |
 | T7h | An early statement's catalog is not confirmed | The simulator |
 | T7i | A filter of outliers answers before the version has come | `OutlierTest` |
+| T7j | A second statement does not ask for the first to be validated | `EarlyReadTest` |
 | T7v | Early answers are kept though V is later than R | `LateHandOffTest` |
 | T9 | A proxy that is cut off from the leader does not go through a follower | `AddressListTest` |
 | W2a | A prepare is answered before it is replicated | The simulator |
@@ -337,6 +338,7 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | C6 | A live session's uploads are deleted | `OrphanTest` |
 | C6a | An import that began before a hand-over is swept | `OrphanTest` |
 | I2a | An index build that fails holds merges up | `FailingBackfillTest` |
+| I2c | A merge waits for as long as a failed index build is set aside | `FailingBackfillTest` |
 | I3a | A closed vertex takes writes | `ClosedVertexTest` |
 | I3b | A write that was planned before a vertex was closed may commit | `ClosedVertexTest` |
 | I3c | A closure ends with its session | `ClosedVertexTest` |
@@ -346,6 +348,13 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | I4 | A slow update that keeps losing reserves nothing | `SlowUpdateTest` |
 | I4b | A wide update that keeps losing never reserves its labels | `WideUpdateTest` |
 | I4c | A blind write that keeps losing reserves nothing | `BlindBatchTest` |
+| I4d | A turn never lapses | `SlowUpdateTest` |
+| I4e | Rivals wait for a turn, and then for a whole lock | `SlowUpdateTest` |
+| I5a | An attempt moves though its reads give other answers | `SlowUpdateTest` |
+| I5b | An attempt moves though a read has more rows than it had | `SlowUpdateTest` |
+| I5c | An attempt moves past a name that it did not know | `SlowUpdateTest` |
+| I5d | An attempt whose version is too old does not move | `SlowWriteBesideFlushesTest` |
+| I5e | A property that is taken from a whole row is not compared | `SlowUpdateTest` |
 | U1a | A change of a value leaves the old entry | The simulator |
 | U1b | A writer takes an entry that exists | The simulator |
 | U1c | A change of a label is not noticed | The simulator |

@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import keystone.bench.system.Neo4jServer;
 import org.jspecify.annotations.Nullable;
@@ -150,8 +151,8 @@ public final class Servers implements AutoCloseable {
     /** The same on Keystone. */
     Optional<String> differenceFromKeystone(String equivalent);
 
-    /** The same, for one in other words, whose columns may therefore have other names. */
-    Optional<String> differenceFromRewording(String reworded);
+    /** The same, for one in other words. The operator undoes them in its columns' names. */
+    Optional<String> differenceFromRewording(String reworded, UnaryOperator<String> undo);
   }
 
   public Reply askKeystone(
@@ -200,12 +201,12 @@ public final class Servers implements AutoCloseable {
       }
 
       @Override
-      public Optional<String> differenceFromRewording(String reworded) {
+      public Optional<String> differenceFromRewording(String reworded, UnaryOperator<String> undo) {
         Object other = outcome(() -> ask.apply(keystone, reworded));
         return difference(
             reworded + ":",
-            other instanceof Answer(_, var counters, var rows) && actual instanceof Answer own
-                ? new Answer(own.columns(), counters, rows)
+            other instanceof Answer(var columns, var counters, var rows)
+                ? new Answer(columns.stream().map(undo).toList(), counters, rows)
                 : other);
       }
 

@@ -20,6 +20,7 @@ import keystone.wire.directory.Placement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a copy and the bucket take turns at the endpoint, one of them stays whole (B8). */
 final class UploadBarrierTest {
@@ -196,6 +197,28 @@ final class UploadBarrierTest {
     }
 
     assertThat(small.objects()).isNotEmpty();
+    ledger.checkAll();
+  }
+
+  /** The client here asks until there is room. A proxy would fail the write as retryable. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 64 << 10})
+  void withSwapAbsentOrFullAWriteWaitsForOneFlush(long swapBytes) {
+    SimCluster small =
+        new SimCluster(1, 3, 4, NodeSettings.withMemory(256 << 10).withSwap(swapBytes));
+    slowUploadsDown(small);
+    Ledger ledger = new Ledger(small);
+
+    int waits = 0;
+    for (int write = 0; write < 1_000; write++) {
+      long startNanos = small.simulation.nowNanos();
+      ledger.write(1);
+      long seconds = TimeUnit.NANOSECONDS.toSeconds(small.simulation.nowNanos() - startNanos);
+      assertThat(seconds).isLessThanOrEqualTo(2 * 11);
+      waits += seconds > 0 ? 1 : 0;
+    }
+
+    assertThat(waits).isGreaterThan(1);
     ledger.checkAll();
   }
 

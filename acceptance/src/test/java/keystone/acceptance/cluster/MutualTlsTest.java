@@ -3,6 +3,7 @@ package keystone.acceptance.cluster;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.SocketFactory;
+import keystone.acceptance.InsistentKeys;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.acceptance.monitor.Http;
@@ -121,7 +124,7 @@ final class MutualTlsTest {
   void portsForMonitoringGiveOthersOnlyTheVerdictsOfProbes() throws IOException {
     SocketFactory member = sockets(own, Security.CERTIFICATE_FILE, Security.KEY_FILE);
     SocketFactory anonymous = sockets(client());
-    List<SocketFactory> strangers = strangers();
+    List<SocketFactory> impostors = impostors();
     assertThat(cluster.status().findValuesAsText("monitor"))
         .hasSize(8)
         .allSatisfy(address -> {
@@ -129,10 +132,11 @@ final class MutualTlsTest {
           assertThat(new Http(member, port).get("/metrics").body()).contains("keystone_");
           Patience.await(() -> new Http(anonymous, port).get("/ready").status() == 200);
           assertThat(new Http(anonymous, port).get("/health").body().strip()).isEqualTo("OK");
-          assertThat(strangers)
-              .allSatisfy(stranger ->
-                  assertThat(new Http(stranger, port).get("/metrics").status())
-                      .isIn(403, Http.Response.NONE));
+          assertThat(new Http(anonymous, port).get("/metrics").status()).isEqualTo(403);
+          assertThat(impostors)
+              .allSatisfy(impostor ->
+                  assertThat(new Http(impostor, port).get("/metrics").status())
+                      .isEqualTo(Http.Response.NONE));
         });
   }
 
@@ -227,10 +231,14 @@ final class MutualTlsTest {
   }
 
   private static List<SocketFactory> strangers() throws IOException {
+    return Stream.concat(impostors().stream(), Stream.of(sockets(client()))).toList();
+  }
+
+  /** Those that show a certificate which is no member's, or speak no TLS. */
+  private static List<SocketFactory> impostors() throws IOException {
     return List.of(
-        sockets(foreign, Security.CERTIFICATE_FILE, Security.KEY_FILE),
+        assertDoesNotThrow(() -> InsistentKeys.showing(foreign, own)),
         sockets(own, Security.BOLT_CERTIFICATE_FILE, Security.BOLT_KEY_FILE),
-        sockets(client()),
         SocketFactory.getDefault());
   }
 

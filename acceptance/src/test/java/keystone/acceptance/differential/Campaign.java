@@ -41,6 +41,7 @@ final class Campaign {
           false);
 
   private static final Pattern NAME = Pattern.compile("(?<=[:&|!])[A-Z]\\b");
+  private static final Pattern COMPUTED_NAME = Pattern.compile("\\$\\(toString\\('([A-Z])'\\)\\)");
 
   private final Servers servers;
   private final Restatements restatements;
@@ -134,7 +135,10 @@ final class Campaign {
     String dynamic =
         NAME.matcher(probe.text()).replaceAll(_ -> dice.of("$0", "\\$(toString('$0'))"));
     if (!dynamic.equals(probe.text())) {
-      verdicts.agree("seed " + seed, ours.differenceFromRewording(dynamic));
+      verdicts.agree(
+          "seed " + seed,
+          ours.differenceFromRewording(
+              dynamic, name -> COMPUTED_NAME.matcher(name).replaceAll("$1")));
     }
   }
 

@@ -1,13 +1,9 @@
 package keystone.acceptance.monitor;
 
+import static keystone.acceptance.InsistentKeys.showing;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.IOException;
 import java.nio.file.Path;
-import javax.net.SocketFactory;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.wire.netty.Security;
@@ -19,7 +15,7 @@ final class ScraperCertificateTest {
   @TempDir Path scratch;
 
   @Test
-  void itOpensOnlyTheMonitoringPort() throws IOException, InterruptedException {
+  void itOpensOnlyTheMonitoringPort() throws Exception {
     Path members = scratch.resolve("members");
     Path scrapers = scratch.resolve("scrapers");
     Keystone.run("certificates", "--out", members).succeeded();
@@ -50,22 +46,11 @@ final class ScraperCertificateTest {
       assertThat(new Http(showing(scrapers, members), data).get("/_stats").status())
           .isEqualTo(Http.Response.NONE);
       assertThat(new Http(showing(members, members), monitor).get("/metrics").status())
-          .isIn(403, Http.Response.NONE);
+          .isEqualTo(Http.Response.NONE);
       assertThat(scraper.get("/metrics").status()).isEqualTo(200);
       assertThat(new Http(monitor).get("/metrics").status()).isEqualTo(Http.Response.NONE);
     } finally {
       service.destroyForcibly().waitFor();
     }
-  }
-
-  private static SocketFactory showing(Path own, Path trusted) throws IOException {
-    SslContextBuilder client =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(trusted.resolve(Security.AUTHORITY_FILE).toFile())
-            .keyManager(
-                own.resolve(Security.CERTIFICATE_FILE).toFile(),
-                own.resolve(Security.KEY_FILE).toFile());
-    return ((JdkSslContext) client.build()).context().getSocketFactory();
   }
 }

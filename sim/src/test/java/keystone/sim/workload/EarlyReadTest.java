@@ -130,6 +130,20 @@ final class EarlyReadTest {
   }
 
   @Test
+  void norDoesItOverwriteWhatTheFirstHasMissed() {
+    cluster.await(cluster.start(1, EarlyReadTest::alone));
+    CompletableFuture<String> rows =
+        startWithoutVersion(transaction -> {
+          String seen = step(transaction, PAYEE, Map.of());
+          step(transaction, "MATCH (b:Account {id: 5}) SET b.n = 10", Map.of());
+          transaction.commit();
+          return seen;
+        });
+    cluster.run(0, SET_PAYEE);
+    assertThatThrownBy(() -> finish(rows)).hasMessageContaining("retry");
+  }
+
+  @Test
   void aSecondStatementMayComeLongAfterAFlush() {
     cluster.await(cluster.start(1, EarlyReadTest::alone));
     cluster.runUnheard("CREATE (:Account {id: 9})");

@@ -56,7 +56,13 @@ public final class Nemesis {
     for (int number = 1; ; number++) {
       recorder.note("round " + number + ", after " + workload.acknowledgedWrites() + " writes");
       Round round =
-          new Round(cluster, status, recorder, new SplittableRandom(schedule.nextLong()), oldDisks);
+          new Round(
+              cluster,
+              status,
+              recorder,
+              new SplittableRandom(schedule.nextLong()),
+              oldDisks,
+              Round.TIME_TO_STOP);
       upgrade.step(cluster, round, schedule, recorder, patience);
       for (int left = schedule.nextInt(1, 4); left > 0; left--) {
         if (deck.isEmpty()) {

@@ -1,7 +1,5 @@
 package keystone.verify.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
@@ -9,8 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,18 +28,19 @@ final class Round {
   private static final int MOST_STORAGE_NODES = 6;
 
   /** What the manual tells a supervisor to allow between SIGTERM and SIGKILL. */
-  private static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
+  static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
 
   private final LocalCluster cluster;
   private final Recorder recorder;
   private final SplittableRandom random;
   private final Path oldDisks;
+  private final Duration timeToStop;
   private final ExecutorService commands = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Member> killed = new HashSet<>();
   private final List<Member> paused = new ArrayList<>();
   private final Set<String> spoiledRoles = new HashSet<>();
   private final List<List<String>> undo = new ArrayList<>();
-  private final Map<Member, Instant> stopping = new HashMap<>();
+  private final Map<Member, Instant> stopping = new LinkedHashMap<>();
   private final SlowFaults slowFaults;
   private final Set<List<String>> cutLinks = new HashSet<>();
   private Status status;
@@ -54,12 +53,14 @@ final class Round {
       Status status,
       Recorder recorder,
       SplittableRandom random,
-      Path oldDisks) {
+      Path oldDisks,
+      Duration timeToStop) {
     this.cluster = cluster;
     this.status = status;
     this.recorder = recorder;
     this.random = random;
     this.oldDisks = oldDisks;
+    this.timeToStop = timeToStop;
     this.slowFaults = new SlowFaults(recorder);
   }
 
@@ -142,9 +143,7 @@ final class Round {
     }
     LocalCluster.signal("CONT", paused);
     paused.clear();
-    for (Member member : List.copyOf(stopping.keySet())) {
-      awaitEnd(member);
-    }
+    awaitEnds();
     slowFaults.end();
     cutLinks.clear();
     return cluster.run("up", "--storage=" + storageNodes);
@@ -159,18 +158,22 @@ final class Round {
     }
   }
 
-  private void awaitEnd(Member member) throws IOException, InterruptedException {
-    Instant deadline = requireNonNull(stopping.remove(member)).plus(TIME_TO_STOP);
-    while (alive(member) && Instant.now().isBefore(deadline)) {
-      Thread.sleep(20);
+  /** None is killed before all are judged, since that could take another's reason to stay. */
+  private void awaitEnds() throws IOException, InterruptedException {
+    for (Map.Entry<Member, Instant> told : stopping.entrySet()) {
+      Member member = told.getKey();
+      while (alive(member) && Instant.now().isBefore(told.getValue().plus(timeToStop))) {
+        Thread.sleep(20);
+      }
+      recorder.observe(
+          Promise.PROGRESS,
+          !alive(member) || holdsTheQuorum(member),
+          member.name() + " must end after SIGTERM");
     }
-    boolean ended = !alive(member);
-    recorder.observe(
-        Promise.PROGRESS,
-        ended || holdsTheQuorum(member),
-        member.name() + " must end after SIGTERM");
-    if (!ended) {
-      kill(List.of(member));
+    List<Member> staying = stopping.keySet().stream().filter(Round::alive).toList();
+    stopping.clear();
+    if (!staying.isEmpty()) {
+      kill(staying);
     }
   }
 

@@ -20,34 +20,54 @@ import keystone.verify.record.Event;
 import keystone.verify.record.Recorder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RoundTest {
   @TempDir Path home;
 
-  @Test
-  void aMemberThatStaysForTheQuorumIsKilledWithoutBlame() throws Exception {
-    Process staying = new ProcessBuilder("sh", "-c", "trap '' TERM; echo; exec cat").start();
-    Process third = new ProcessBuilder("cat").start();
+  /** The members are letters, and none that runs heeds SIGTERM. */
+  @ParameterizedTest
+  @CsvSource({
+    "it stays for the quorum,    abc,   a,  b,  ''",
+    "the others make a quorum,   abc,   '', b,  b",
+    "only the second must stay,  abc,   '', ab, a",
+    "two stay for the quorum,    abcde, ab, cd, ''"
+  })
+  void aMemberThatStaysIsKilledAndIsBlamedUnlessTheQuorumNeedsIt(
+      String why, String all, String down, String stopped, String blamed) throws Exception {
+    List<Process> processes = new ArrayList<>();
     List<Event> events = new ArrayList<>();
     try (Recorder recorder = new Recorder(home.resolve("record"), events::add)) {
-      assertThat(staying.getInputStream().read()).isEqualTo('\n');
-      LocalCluster cluster =
-          clusterOf(
-              List.of(
-                  member("down", 0), member("up", staying.pid()), member("third", third.pid())));
+      List<Map<String, Object>> members = new ArrayList<>();
+      for (String name : all.split("", all.length())) {
+        processes.add(new ProcessBuilder("sh", "-c", "trap '' TERM; echo; exec cat").start());
+        assertThat(processes.getLast().getInputStream().read()).isEqualTo('\n');
+        members.add(member(name, processes.getLast().pid()));
+      }
+      LocalCluster cluster = clusterOf(members);
       Status status = cluster.status();
 
       Round round =
-          new Round(cluster, status, recorder, new SplittableRandom(1), home.resolve("old-disks"));
-      round.kill(List.of(status.named("down")));
-      round.restart(List.of(status.named("up")));
+          new Round(
+              cluster,
+              status,
+              recorder,
+              new SplittableRandom(1),
+              home.resolve("old-disks"),
+              Duration.ZERO);
+      round.kill(named(down, status));
+      round.restart(named(stopped, status));
 
+      assertThat(named(stopped, status))
+          .noneMatch(member -> ProcessHandle.of(member.pid()).isPresent());
       assertThat(events)
-          .contains(new Event.Note("kill [up]"))
-          .noneMatch(event -> event instanceof Event.Observation seen && !seen.kept());
+          .as(why)
+          .filteredOn(event -> event instanceof Event.Observation seen && !seen.kept())
+          .hasSize(blamed.length())
+          .allMatch(event -> event.toString().contains(blamed + " must end after SIGTERM"));
     } finally {
-      staying.destroyForcibly();
-      third.destroyForcibly();
+      processes.forEach(Process::destroyForcibly);
     }
   }
 
@@ -66,6 +86,10 @@ final class RoundTest {
     }
 
     assertThat(events).anyMatch(event -> event instanceof Event.Observation seen && !seen.kept());
+  }
+
+  private static List<Status.Member> named(String letters, Status status) {
+    return letters.chars().mapToObj(Character::toString).map(status::named).toList();
   }
 
   private Map<String, Object> member(String name, long pid) throws IOException {
