@@ -24,7 +24,8 @@ files back, asks the nodes and uploads once more. Writers do not wait for that. 
 gave its first event after 2.5 s, against 0.1 s before, in one run.
 
 **A gap in the fix.** A tester, also a model, found that a vertex which is deleted and created again with other labels was not taken for relabelled,
-so its edges' events came on the wrong side of its own. It now is.
+so its edges' events came on the wrong side of its own. It now is. It also found that a transaction from before a new denial left its edges out, so a commit now goes
+by the proxy's latest privileges.
 
 **Limits.** It needs format level 2, since a proxy of 0.3.0 would give the vertex three times. For a label that no privilege named at the time, only
 about 1,000 edges for each node and epoch are kept. A cursor that needs others is refused, and never given a wrong copy.

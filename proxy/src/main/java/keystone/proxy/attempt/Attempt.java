@@ -206,7 +206,10 @@ public final class Attempt implements Graph {
   public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
     return Origin.addTo(
         Committer.byPartition(changes, snapshot().partitionCount(), lifeline),
-        snapshot().catalog().withNamesOf(catalog),
+        snapshot()
+            .catalog()
+            .withNamesOf(catalog)
+            .withAccountsOf(services.directory().latestCatalog()),
         caller.author(),
         inputs.startMillis(),
         services.loop(),

@@ -102,10 +102,11 @@ final class SightInFeedTest {
   void everyShardGetsItsShareOfManyEdges() {
     root("CREATE (:A:Sealed {id: 0})");
     addEdges(1_200);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
     OpenTransaction older = new OpenTransaction(cluster, 0, cluster.identityOf("root"));
-    older.run("MATCH (a:A {id: 0}) RETURN a.id");
+    older.run("MATCH (a:A) WHERE a.id + 0 = 0 REMOVE a:Sealed");
     root(DENY);
-    older.run("MATCH (a:A {id: 0}) REMOVE a:Sealed");
+    cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(older.commit()).isEqualTo("ok");
     assertThat(
             ann(
