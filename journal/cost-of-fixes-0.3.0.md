@@ -1,19 +1,43 @@
 # What the fixes of release 0.3.0's bugs cost
 
+The benchmark of 74554d49 drove both builds in turns, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+No checked answer was wrong in any run. A cell has the three runs in order.
+
 ```sh
-KEYSTONE_JAVA_OPTIONS=-Xmx16g ./keystone bench churn --keystone BUILD/keystone --size 4 --nodes 4 --up=--disk-cache=4g \
-  --server-cores 0-7 --load-cores 8-11 --warmup 25 --seconds 60 --rate 13000 --seed 90417
+export KEYSTONE_JAVA_OPTIONS=-Xmx16g
+A='bench churn --keystone BUILD/keystone --up=--disk-cache=4g'
+./keystone $A --seed 61933 --size 4 --nodes 4 --server-cores 0-7 --load-cores 8-11 --warmup 25 --seconds 60 --rate 13000
+./keystone $A --seed 52817 --size 12 --nodes 4 --partitions 4 --rate 6000
 ```
 
-The benchmark of 74554d49 drove both builds, once each, on a 32-core Intel Xeon virtual machine. The test suite shared the machine with all of the
-new build's run, and with only the first half of the old one's. Both held the rate, with no error and no wrong answer in 982,547.
+## The small shape
 
-| | 74554d49 | c130d3c9 |
+| | 74554d49 | 1848af05 |
 |---|---|---|
-| CPU for a traversal, µs | 274 | 281 |
-| Traversals' p99, ms | 17.3 | 19.1 |
-| Writes' p99, ms | 24.4 | 28.9 |
-| Index builds completed, and the longest | 13, 9.8 s | 13, 8.5 s |
+| Held | Yes, yes, yes | Yes, **no**, yes |
+| CPU for a traversal, µs | 427, 397, 388 | 379, 416, 392 |
+| Traversals' p99, ms | 26.5, 23.0, 22.3 | 22.1, **89.6**, 21.9 |
+| Writes' p99, ms | 38.7, 34.0, 32.4 | 31.6, **109.6**, 32.4 |
+| Errors | 0, 0, 0 | 0, 0, 0 |
+| Index builds completed | 13, 13, 13 | 13, 13, 12 |
+| The longest, s | 10.8, 8.8, 8.3 | 8.7, 9.0, 9.4 |
 
-So the fixes stall no index build in this shape. One unequal pair cannot give their cost. That needs three runs each on a quiet machine, and the
-shapes with 12 nodes and with large partitions, which have not been run.
+The medians of CPU, 397 and 392 µs, differ by less than the runs do. One run of the new build missed the p99. Its host withheld no CPU, and its
+logs were not kept, so the cause is unknown.
+
+## Large partitions
+
+| | 74554d49 | 1ee2cf2c |
+|---|---|---|
+| Seconds that the cores waited for their host | 664, 80, 15 | 30, 238, 62 |
+| CPU for a traversal, µs | 1,054, 862, 708 | 667, 748, 710 |
+| Traversals' p99, ms | 473, 270, 19.5 | 24.7, 112, 18.3 |
+| Errors | 3,160, 1,241, 0 | 81, 1,138, 0 |
+| Index builds completed | 3, 4, 7 | 5, 5, 6 |
+| The longest time without one, s | 55, 43, 21 | 37, 47, 22 |
+
+Neither build held in any run, since an index may take only 20 s. The host was busy, so only the last pair compares the builds, and it shows no cost.
+
+## An earlier pair
+
+Beside the test suite, on an Intel Xeon, one run each of the small shape with seed 90417 held, at 274 µs for 74554d49 and 281 for c130d3c9.

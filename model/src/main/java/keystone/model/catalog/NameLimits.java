@@ -59,6 +59,10 @@ public final class NameLimits {
     return added;
   }
 
+  public static boolean hasRoomFor(Tokens tokens, String name) {
+    return tokens.weight() + weight(name) <= MAX_NAMES;
+  }
+
   private static void checkLength(String name) {
     if (name.length() > MAX_CHARS) {
       throw new ValueTooLarge(

@@ -320,7 +320,7 @@ public final class Mutations {
       guard.deleting(vertex, entities::labels);
     }
     Catalog catalog = execution.catalog();
-    if (catalog.key(vertex.label()) != null && CreationStamps.token(catalog) == Catalog.UNKNOWN) {
+    if (catalog.key(vertex.label()) != null && CreationStamps.token(catalog) == Catalog.UNKNOWN && NameLimits.hasRoomFor(catalog.properties(), LabelMarks.CREATION_STAMP)) {
       execution.graph().createStampToken();
     }
     return entities.markDeleted(vertex);
