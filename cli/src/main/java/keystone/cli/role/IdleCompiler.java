@@ -27,6 +27,13 @@ final class IdleCompiler {
     }
   }
 
+  /** A process ends only once each of its threads has run, however busy the machine is. */
+  static void undo() throws IOException {
+    if (Files.isDirectory(THREADS) && !threadIds().stream().allMatch(Libc::runAsUsual)) {
+      LOG.debug("The compiler's priority cannot be raised again, so the process may end slowly");
+    }
+  }
+
   private static List<Integer> threadIds() throws IOException {
     try (Stream<Path> threads = Files.list(THREADS)) {
       return threads

@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 /** The calls by which a server advises Linux. Each returns whether its advice was taken. */
 final class Libc {
   private static final int MADV_POPULATE_WRITE = 23;
+  private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final MethodHandle MADVISE = link("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SET_SCHEDULER =
@@ -31,8 +32,17 @@ final class Libc {
 
   /** Has a thread give way to every ordinary one. */
   static boolean runWhenIdle(int threadId) {
+    return setPolicy(threadId, SCHED_IDLE);
+  }
+
+  /** Undoes that, which takes {@code CAP_SYS_NICE} or an {@code RLIMIT_NICE} of 20. */
+  static boolean runAsUsual(int threadId) {
+    return setPolicy(threadId, SCHED_OTHER);
+  }
+
+  private static boolean setPolicy(int threadId, int policy) {
     try (Arena arena = Arena.ofConfined()) {
-      return (int) SET_SCHEDULER.invokeExact(threadId, SCHED_IDLE, arena.allocate(JAVA_INT)) == 0;
+      return (int) SET_SCHEDULER.invokeExact(threadId, policy, arena.allocate(JAVA_INT)) == 0;
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }

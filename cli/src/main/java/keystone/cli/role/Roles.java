@@ -40,6 +40,7 @@ public final class Roles {
   private static void close(AutoCloseable server) {
     try {
       server.close();
+      IdleCompiler.undo();
     } catch (Exception e) {
       LOG.warn("The server did not close cleanly", e);
     }

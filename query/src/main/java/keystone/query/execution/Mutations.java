@@ -17,6 +17,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.NameLimits;
 import keystone.model.value.EdgeValue;
 import keystone.query.graph.WriteGuard;
 import keystone.query.graph.WriteSet;
@@ -320,7 +321,9 @@ public final class Mutations {
       guard.deleting(vertex, entities::labels);
     }
     Catalog catalog = execution.catalog();
-    if (catalog.key(vertex.label()) != null && CreationStamps.token(catalog) == Catalog.UNKNOWN && NameLimits.hasRoomFor(catalog.properties(), LabelMarks.CREATION_STAMP)) {
+    if (catalog.key(vertex.label()) != null
+        && CreationStamps.token(catalog) == Catalog.UNKNOWN
+        && NameLimits.hasRoomFor(catalog.properties(), LabelMarks.CREATION_STAMP)) {
       execution.graph().createStampToken();
     }
     return entities.markDeleted(vertex);
