@@ -106,6 +106,29 @@ final class DoubtfulColumnsTest extends ImportFixture {
         .anyMatch(line -> line.startsWith("Person(id=1)-KNOWS->Person(id=2)"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Person:Person, person_id|friend_id|person_id|name, 1|2|1|Ann, friend_id",
+    "Person:Person, person_id|person_id|name|friend_id, 1|1|Ann|2, friend_id",
+    "Person:Person, friend_id|person_id|person_id, 2|1|1, friend_id",
+    "Person:Person, person_id|friend_id|person_id, 1|2|3, friend_id",
+    "Person:Person, person_id|knows|person_id, 1|2|1, knows",
+    "Person:Person, person_id|knows|person_id, 1|2|, knows",
+    "Person.person_id:Person, person_id|friend_id|person_id, 1|2|1, friend_id"
+  })
+  void aColumnThatAJoinRepeatsIsNotBothEnds(String ends, String header, String row, String other)
+      throws IOException {
+    nodes("Person=" + file("person.csv", "id\n1\n2\n3\n"));
+    edges("KNOWS:" + ends + "=" + file("knows.csv", header + "\n" + row + "\n"));
+    assertRefusal().contains("KNOWS:Person.person_id:Person." + other + "=");
+  }
+
+  @Test
+  void theFlagThatIsSuggestedForAJoinLoadsIt() throws IOException {
+    endsWithEqualHeadingsLoadInTheirOrder(
+        "Person.person_id:Person.friend_id", "person_id|friend_id|person_id|name", "1|2|1|Ann");
+  }
+
   @Test
   void threeEqualHeadingsAreRefused() throws IOException {
     nodes("Person=" + file("person.csv", "id\n1\n2\n"));

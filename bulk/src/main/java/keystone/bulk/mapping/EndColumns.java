@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
+import keystone.bulk.cell.BadCell;
 import keystone.bulk.mapping.EndNames.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +102,7 @@ final class EndColumns {
     if (pair == null) {
       throw refusal(pairs);
     }
+    requireNoJoin(pair.start, pair.end);
     if (!header.file().isTyped() && rows.repeatHeadingOf(pair.fields())) {
       throw rows.looksLikeData(pair.start, flagFor(pair.fields()));
     }
@@ -118,7 +121,32 @@ final class EndColumns {
     if (likely.size() != 1) {
       throw refusal(pairs);
     }
+    requireNoJoin(named, likely.getFirst());
     return likely.getFirst();
+  }
+
+  /**
+   * A join repeats the column that it is on. So among other columns, two of one name are the ends
+   * only if their values differ and no other is an id.
+   */
+  private void requireNoJoin(Field one, Field twin) {
+    List<Field> others = fields.stream().filter(f -> !f.name().equals(one.name())).toList();
+    if (!one.name().equals(twin.name()) || others.isEmpty()) {
+      return;
+    }
+    Optional<Field> id = others.stream().filter(EndColumns::isIdOfAVertex).findFirst();
+    if (id.isPresent() || !(rows.differIn(one, twin) || rows.areNone())) {
+      Field other = id.orElse(others.getFirst());
+      throw header.failure(
+          "it has %s twice, and the second may be a join's copy of the first. Name each end's column, as in %s. If those two are the ends, give their name for both"
+              .formatted(
+                  BadCell.quote(one.heading()),
+                  flagFor(to.column == null ? List.of(one, other) : List.of(other, one))));
+    }
+  }
+
+  private static boolean isIdOfAVertex(Field field) {
+    return ColumnNames.endsInId(field.name()) && !ColumnNames.isOfAnEdge(field.name());
   }
 
   private @Nullable Pair onlyReading(List<Pair> pairs) {

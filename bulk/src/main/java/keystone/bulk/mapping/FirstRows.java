@@ -122,6 +122,18 @@ final class FirstRows {
         .anyMatch(value -> fields.stream().anyMatch(field -> field.heading().equals(value)));
   }
 
+  /** Whether some row has a value in both columns, and not the same. */
+  boolean differIn(Field one, Field other) {
+    Batch batch = read();
+    return batch != null
+        && IntStream.range(0, batch.size())
+            .anyMatch(row -> {
+              Object first = batch.columns()[one.index()].get(row);
+              Object second = batch.columns()[other.index()].get(row);
+              return first != null && second != null && !first.equals(second);
+            });
+  }
+
   /** Whether the column counts up by ones, as far as was read. */
   boolean countUp(Field field) {
     List<String> values = valuesOf(field);
