@@ -27,7 +27,6 @@ public record Retention(long seconds, Unit unit, long clockSeconds, Rules rules)
   private static final long STOPPED = 0;
 
   private static final long YEAR_10000_SECONDS = 253_402_300_800L;
-  private static final Unit[] UNITS = Unit.values();
   private static final int STEPS = 1_000;
   private static final long MAX_STEP_SECONDS = MINUTES.toSeconds(10);
 
@@ -183,26 +182,19 @@ public record Retention(long seconds, Unit unit, long clockSeconds, Rules rules)
               time instanceof Double ? time : "of the type " + ValueType.of(time).displayName());
     }
     long number = kind.isNumber() ? TimePoint.of(time).whole() : 0;
-    for (Unit other : UNITS) {
-      if (other != unit && number <= other.lastApparent() && number >= firstMisfitIn(other)) {
-        return "looks like %s (%d), though the retention counts in %s"
-            .formatted(other.label(), number, unit.label());
-      }
+    Unit apparent = numberCutoff().unitOf(number);
+    if (apparent != null && apparent != unit) {
+      return "looks like %s (%d), though the retention counts in %s"
+          .formatted(apparent.label(), number, unit.label());
     }
     return number / unit.perSecond > YEAR_10000_SECONDS
         ? "is after the year 9999 in %s (%d)".formatted(unit.label(), number)
         : null;
   }
 
-  /**
-   * The least number that is taken for a time in another unit. In a coarser one that is before 2001
-   * if the retention reaches back so far, since a live edge would expire at once.
-   */
-  public long firstMisfitIn(Unit other) {
-    long before = clockSeconds - seconds;
-    return other.perSecond < unit.perSecond && before > 0
-        ? Math.min(other.of(before), other.firstApparent())
-        : other.firstApparent();
+  /** As of {@link #clockSeconds}. */
+  public NumberCutoff numberCutoff() {
+    return new NumberCutoff(unit, clockSeconds - seconds);
   }
 
   /** Each move sends the catalog to every process, so there are few. */

@@ -4,11 +4,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.NumberCutoff;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.Retention.Unit;
 import keystone.model.catalog.TimeKind;
@@ -69,18 +69,12 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
       requireTimeLike(kind, sample);
     }
     if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), withCoarserUnits(sample, cutoff.whole()));
+      requireSameUnit(cutoff.whole(), sample);
     }
   }
 
   void requireStillFit(TimeKind kind, TimePoint cutoff) {
     requireFit(kind, cutoff);
-  }
-
-  /** The sample, and from beyond it a time of each unit that the cutoff would expire whole. */
-  private List<Object> withCoarserUnits(List<Object> sample, long cutoff) {
-    return withNumbersIn(
-        sample, unit -> cutoff / Unit.TOWARDS_NEXT > unit.lastApparent(), Unit::firstApparent);
   }
 
   /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
@@ -106,7 +100,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   private Optional<String> misfitAmong(List<Object> sample, Retention retention) {
-    return withNumbersIn(sample, other -> other != retention.unit(), retention::firstMisfitIn)
+    return withNumbersIn(sample, other -> other != retention.unit(), retention.numberCutoff())
         .stream()
         .flatMap(time -> Stream.ofNullable(retention.misfit(time)))
         .map(misfit ->
@@ -119,7 +113,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
    * Adds a number of each sought unit from beyond the sample, where a single edge could be lost.
    */
   private List<Object> withNumbersIn(
-      List<Object> sample, Predicate<Unit> sought, ToLongFunction<Unit> first) {
+      List<Object> sample, Predicate<Unit> sought, NumberCutoff cutoff) {
     if (sample.size() < StoredTimes.SAMPLE_SIZE
         || (numbersIn(sample).isEmpty() && !stored.hasTimeLike(TimeKind.INTEGER))) {
       return sample;
@@ -127,7 +121,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     Stream<Object> beyond =
         Arrays.stream(Unit.values())
             .filter(sought)
-            .flatMap(unit -> stored.oneBetween(first.applyAsLong(unit), unit.lastApparent()));
+            .flatMap(unit -> stored.oneBetween(cutoff.firstTimeIn(unit), unit.lastApparent()));
     return Stream.concat(sample.stream(), beyond).toList();
   }
 
@@ -151,15 +145,16 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
    * past every unit's times is no mistake of the unit.
    */
   private void requireSameUnit(long cutoff, List<Object> sample) {
-    List<Long> numbers = numbersIn(sample);
+    NumberCutoff meant = NumberCutoff.of(cutoff);
+    List<Long> numbers = numbersIn(withNumbersIn(sample, meant::isFinerThan, meant));
     Unit own = Unit.apparentIn(cutoff);
     boolean expiresNone =
         own != null && numbers.stream().allMatch(n -> n / Unit.TOWARDS_NEXT > own.lastApparent());
     for (long number : numbers) {
-      Unit unit = Unit.apparentIn(number);
+      Unit unit = meant.unitOf(number);
       if (unit != null
           && cutoff <= Unit.NANOSECONDS.lastApparent()
-          && (expiresNone || cutoff / Unit.TOWARDS_NEXT > unit.lastApparent())) {
+          && (expiresNone || meant.isFinerThan(unit))) {
         throw refusal(
             "The cutoff %d is in another unit than times of '%s' such as %d, which looks like %s"
                 .formatted(cutoff, change.type(), number, unit.label()));

@@ -7,7 +7,6 @@ import keystone.node.replica.NodeSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retention or a cutoff expires every time that has a meaning, or else it is refused. */
 final class RetentionFitTest {
@@ -100,9 +99,16 @@ final class RetentionFitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void soIsATimeBefore2001ThatTheRetentionWouldKeepInItsOwnUnit(int stray) {
-    String call = "CALL keystone.setRetention('T', 'ts', duration({days: %d}), 'milliseconds')";
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | CALL keystone.setRetention('T', 'ts', duration({days: %d}), 'milliseconds')
+          2 | CALL keystone.setRetention('T', 'ts', duration({days: %d}), 'milliseconds')
+          1 | CALL keystone.expireBefore('T', 'ts', timestamp() - %d * 86400000)
+          2 | CALL keystone.expireBefore('T', 'ts', timestamp() - %d * 86400000)
+          """)
+  void soIsATimeBefore2001ThatWouldBeKeptInItsOwnUnit(int stray, String call) {
     CalmCluster single =
         withOneAmongMany(stray, "datetime('1999-06-01T00:00Z').epochSeconds", "timestamp()");
     assertThatThrownBy(() -> single.run(0, call.formatted(40 * 365)))
@@ -177,6 +183,8 @@ final class RetentionFitTest {
           [null]                             | 5                      | has a number
           [1700000000]                       | 1600000000000          | another unit
           [1700000000.5, 1700000000000]      | 946684800000           | another unit
+          [928195200]                        | 536457600000           | looks like seconds
+          [928195200000]                     | 536457600000000        | looks like milliseconds
           [1600000000000]                    | 1700000000             | another unit
           [date()]                           | date() + duration('P1D') | future
           """)
