@@ -1,5 +1,6 @@
 package keystone.bulk;
 
+import java.util.Optional;
 import keystone.model.catalog.Catalog;
 
 /**
@@ -16,6 +17,11 @@ public interface ImportSchema {
   /** Whether a constraint is one that {@link #prepare} has made, at any time. */
   default boolean includes(int constraintId) {
     return false;
+  }
+
+  /** What has happened that calls for preparing anew, as the rest of a sentence. */
+  default Optional<String> changeIn(Catalog catalog) {
+    return Optional.empty();
   }
 
   /** A catalog with the time properties by which the edges are to be ordered. */

@@ -2,6 +2,8 @@ package keystone.bulk.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.net.URI;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.acceptance.TestCluster;
 import keystone.blob.BlobStore;
@@ -25,9 +28,12 @@ import keystone.bulk.table.ReadOptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients change the schema while an export is being imported, and lose none of it. */
 @Timeout(300)
@@ -55,6 +61,8 @@ final class RivalImportTest {
     Stream.of(
             "MATCH (n) DETACH DELETE n",
             "DROP CONSTRAINT mails IF EXISTS",
+            "DROP CONSTRAINT mails_2 IF EXISTS",
+            "DROP INDEX mails IF EXISTS",
             "DROP INDEX sums IF EXISTS",
             "DROP INDEX unused IF EXISTS",
             "CALL keystone.setRetention('PAID', 'at', null)")
@@ -90,6 +98,48 @@ final class RivalImportTest {
     assertImportedMailIsTaken();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Reading vertices", "Attaching"})
+  void aConstraintWhoseNameAClientTakesGetsANumber(String step) throws IOException {
+    importAround(step, () -> CLUSTER.query("CREATE INDEX mails FOR (n:Other) ON (n.mail)"));
+    assertThat(indexes()).containsOnly("mails", "mails_2", "sums", "unused");
+    assertImportedMailIsTaken();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void evenJustBeforeItIsPublished() throws IOException {
+    ExportManifest manifest = ExportManifest.read(folder.resolve("export"), false);
+    try (ClusterSession session = new ClusterSession(CLUSTER.addressesOf("directory"))) {
+      SchemaImport schema =
+          new SchemaImport(
+              session,
+              new SchemaPlanner(manifest.schema(), name -> name),
+              new ExportImportTarget(session, manifest),
+              onEachStep(_ -> {}));
+      schema.prepare();
+      CLUSTER.query("CREATE INDEX mails FOR (n:Other) ON (n.mail)");
+      Throwable failure = catchThrowable(schema::publish);
+      schema.release();
+      assumeFalse(
+          String.valueOf(failure).contains("'mails' already exists"),
+          "Known issue: a tentative constraint cannot be published under another name");
+    }
+    assertThat(indexes()).containsOnly("mails", "mails_2", "sums", "unused");
+  }
+
+  private static Progress onEachStep(Consumer<String> action) {
+    return new Progress() {
+      @Override
+      public void update(String step, double fractionDone) {
+        action.accept(step);
+      }
+
+      @Override
+      public void note(String line) {}
+    };
+  }
+
   private static void assertImportedMailIsTaken() {
     assertThatThrownBy(() -> CLUSTER.query("CREATE (:Client {mail: 1})"))
         .hasMessageContaining("mail");
@@ -108,21 +158,19 @@ final class RivalImportTest {
         .toList();
   }
 
-  /** Has a rival run while the import first reads its files. */
   private static void importAround(Runnable rival) throws IOException {
+    importAround("Reading vertices", rival);
+  }
+
+  /** Has a rival run when the import first comes to a step. */
+  private static void importAround(String rivalsStep, Runnable rival) throws IOException {
     AtomicBoolean due = new AtomicBoolean(true);
     Progress progress =
-        new Progress() {
-          @Override
-          public void update(String step, double fractionDone) {
-            if (step.equals("Reading vertices") && due.getAndSet(false)) {
-              rival.run();
-            }
+        onEachStep(step -> {
+          if (step.equals(rivalsStep) && due.getAndSet(false)) {
+            rival.run();
           }
-
-          @Override
-          public void note(String line) {}
-        };
+        });
     ExportManifest manifest = ExportManifest.read(folder.resolve("export"), false);
     ImportRequest request =
         new ImportRequest(

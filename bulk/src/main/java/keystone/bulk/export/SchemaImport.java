@@ -3,6 +3,7 @@ package keystone.bulk.export;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import keystone.bulk.BulkException;
@@ -61,6 +62,23 @@ final class SchemaImport implements ImportSchema {
   @Override
   public boolean includes(int constraintId) {
     return madeIds.contains(constraintId);
+  }
+
+  /** A tentative constraint neither reserves its name, nor can be given another. */
+  @Override
+  public Optional<String> changeIn(Catalog catalog) {
+    if (heldIds.isEmpty()) {
+      return Optional.empty();
+    }
+    SchemaPlanner.Plan plan = planner.plan(catalog);
+    return catalog.enforcedUniques().stream()
+        .filter(unique -> heldIds.contains(unique.id()))
+        .flatMap(held ->
+            plan.nameOfLike(held).stream()
+                .filter(name -> !name.equals(held.name()))
+                .map(name ->
+                    "the constraint %s now has to be named %s".formatted(held.name(), name)))
+        .findFirst();
   }
 
   @Override

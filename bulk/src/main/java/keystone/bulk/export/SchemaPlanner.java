@@ -37,8 +37,14 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
       List<SessionCommand> settings,
       List<String> notes) {
     boolean hasLike(Unique other) {
+      return nameOfLike(other).isPresent();
+    }
+
+    Optional<String> nameOfLike(Unique other) {
       return constraints.stream()
-          .anyMatch(each -> other.isLike(each.type(), each.label(), each.properties()));
+          .filter(each -> other.isLike(each.type(), each.label(), each.properties()))
+          .map(SessionCommand.DeclareUnique::name)
+          .findFirst();
     }
   }
 

@@ -152,7 +152,10 @@ public final class Importer {
     labels.recheck(catalog);
     times.requireCurrent(names.usedTypes(), catalog);
     readings.restartIfAny(
-        names.changeIn(catalog).or(() -> entries.changeIn(usedLabels, names.usedTypes(), catalog)));
+        names
+            .changeIn(catalog)
+            .or(() -> entries.changeIn(usedLabels, names.usedTypes(), catalog))
+            .or(() -> schema.changeIn(catalog)));
     mapping.requireStoredTypes(target, crew);
     EdgeIds edgeIds = new EdgeIds(target, buckets);
     Linker linker = link(catalog, buckets, edgeIds, dangling);
@@ -177,6 +180,8 @@ public final class Importer {
             crew.numbers(uploads.storedBytes()).sum());
     progress.update("Attaching", 0);
     workers.onEach(buckets::discard);
+    // The fence does not keep clients from taking a name.
+    readings.restartIfAny(schema.changeIn(target.catalog()));
     uploads.attach(() -> {
       schema.publish();
       labels
