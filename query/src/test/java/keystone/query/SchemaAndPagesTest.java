@@ -85,6 +85,7 @@ final class SchemaAndPagesTest {
   @MethodSource("seeds")
   void aConstraintOnTheEndsChoosesNoOtherShortestPath(int seed) {
     Random random = new Random(seed);
+    int withRows = 0;
     for (int i = 0; i < 60; i++) {
       Supplier<String> link =
           () -> any(random, "-[:R]->+", "<-[:R]-+", "-[:R]-+", "-[:R]-{1,9}", "<-[:R]-*", "--");
@@ -107,11 +108,12 @@ final class SchemaAndPagesTest {
                       .mapToObj(n -> List.of(random.nextInt(5), random.nextInt(5), n))
                       .toList());
 
-      assertThat(
-              pagesWithAndWithout("CREATE CONSTRAINT FOR (a:A) REQUIRE a.u IS UNIQUE", data, query))
-          .as(data + query)
-          .hasSize(1);
+      var pages =
+          pagesWithAndWithout("CREATE CONSTRAINT FOR (a:A) REQUIRE a.u IS UNIQUE", data, query);
+      assertThat(pages).as(data + query).hasSize(1);
+      withRows += pages.contains(List.of()) ? 0 : 1;
     }
+    assertThat(withRows).isGreaterThan(20);
   }
 
   private static String any(Random random, String... choices) {

@@ -88,6 +88,12 @@ public sealed interface ReadSpec {
       Projection projection,
       List<Expiry> expiries)
       implements ReadSpec {
+    /** Of every edge, in both directions. */
+    public static Expand ofAll(Projection projection) {
+      return new Expand(
+          true, true, new int[0], ANY_LABEL, List.of(), null, null, Limit.NONE, projection);
+    }
+
     /** One to which no expiry has been added yet. */
     public Expand(
         boolean outgoing,

@@ -13,7 +13,6 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Change;
-import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.store.job.StoredRows;
@@ -30,16 +29,7 @@ final class RekeyedLabels {
   private static final ReadSpec ROWS =
       new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
   private static final ReadSpec EDGES =
-      new ReadSpec.Expand(
-          true,
-          true,
-          new int[0],
-          ReadSpec.ANY_LABEL,
-          List.of(),
-          null,
-          null,
-          Limit.NONE,
-          new Projection(true, true, new int[0], false, false));
+      ReadSpec.Expand.ofAll(new Projection(true, true, new int[0], false, false));
 
   private final Set<Integer> labels;
   private final Set<Integer> marks;

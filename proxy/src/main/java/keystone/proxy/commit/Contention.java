@@ -192,6 +192,7 @@ public final class Contention {
   private static boolean isExclusive(Change change) {
     return !(change instanceof Change.AddEdge
         || change instanceof Change.Capture
+        || (change instanceof Change.HoldPair pair && pair.shared())
         || (change instanceof Change.PatchVertex patch && patch.shared()));
   }
 

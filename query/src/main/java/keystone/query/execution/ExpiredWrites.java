@@ -13,7 +13,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.Level;
-import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -74,17 +73,7 @@ final class ExpiredWrites {
     if (!execution.graph().hasOwnCutoffs()) {
       return 0;
     }
-    ReadSpec all =
-        new ReadSpec.Expand(
-            true,
-            true,
-            new int[0],
-            ReadSpec.ANY_LABEL,
-            List.of(),
-            null,
-            null,
-            Limit.NONE,
-            Projection.COUNT);
+    ReadSpec all = ReadSpec.Expand.ofAll(Projection.COUNT);
     return Read.count(
         execution.openUnfiltered(all, ReadInput.of(VertexColumn.of(vertex)), Guess.NONE));
   }

@@ -11,7 +11,6 @@ import java.util.function.BiConsumer;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -26,17 +25,7 @@ import keystone.query.graph.Read;
  * All the edges of some vertices, read in one round, and kept up to date with the writes made here.
  */
 final class Adjacency {
-  private static final ReadSpec ALL_EDGES =
-      new ReadSpec.Expand(
-          true,
-          true,
-          new int[0],
-          ReadSpec.ANY_LABEL,
-          List.of(),
-          null,
-          null,
-          Limit.NONE,
-          Projection.EVERYTHING);
+  private static final ReadSpec ALL_EDGES = ReadSpec.Expand.ofAll(Projection.EVERYTHING);
 
   private final Execution execution;
   private final Map<VertexId, NavigableMap<Long, EdgeValue>> byVertex = new HashMap<>();
