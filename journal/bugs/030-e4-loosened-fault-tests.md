@@ -41,11 +41,14 @@ that of two stopping members the second can be blamed wrongly after a cut. The l
 | `UploadBarrierTest` | With uploads of 11 s, and swap absent or full, a write waits for at most one flush and none is lost. The first wait was 19 to 20 s, and later ones 8 to 10 | Taking writes without room |
 | `FailingBackfillTest` | Unchanged | The new variant I2c, which fails its last assertion |
 | `EarlyReadTest` | A second statement that only writes. Without that case the new variant T7j, which loses an update, passed | T7j |
-| `MutualTlsTest`, `ScraperCertificateTest` | A foreign certificate is hung up on, and only a client without one gets 403. The JDK's client withholds a certificate whose authority the server has not named, so `InsistentKeys` shows it | None |
-| `DifferentialTest` | Columns' names are compared again, once the computed labels in them have been put back | None |
-| `feed.js` | Each client draws from a seed, and the run ends if 400 writes take two minutes too long | None |
+| `MutualTlsTest`, `ScraperCertificateTest` | A foreign certificate is hung up on, and only a client without one gets 403 | None was tried |
+| `DifferentialTest` | Columns' names are compared again, once the computed labels in them have been put back | Not putting them back |
+| `feed.js` | Each client draws from a seed, and the run ends if 400 writes take two minutes too long | None was tried |
 
 `ConcurrencyLimitTest` needed nothing: fb2f3647 had put its case back before 0.3.0, which the record had missed. It fails if the limit falls only
 while statements are refused. It passes if each loop has a limit of its own.
+
+**Unexplained.** On very busy cores, `feed.js` once reported that a transaction's events were not adjacent. Seven more runs passed. Either a `txId` came
+twice, or one write's metadata came under two. The report now says which.
 
 **Not done.** `CutFromBucketTest` is still only simulated, and the two eased reproductions were not run again.

@@ -3,7 +3,6 @@ package keystone.acceptance.cluster;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
-import keystone.acceptance.InsistentKeys;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.acceptance.monitor.Http;
@@ -237,7 +235,7 @@ final class MutualTlsTest {
   /** Those that show a certificate which is no member's, or speak no TLS. */
   private static List<SocketFactory> impostors() throws IOException {
     return List.of(
-        assertDoesNotThrow(() -> InsistentKeys.showing(foreign, own)),
+        sockets(foreign, Security.CERTIFICATE_FILE, Security.KEY_FILE),
         sockets(own, Security.BOLT_CERTIFICATE_FILE, Security.BOLT_KEY_FILE),
         SocketFactory.getDefault());
   }

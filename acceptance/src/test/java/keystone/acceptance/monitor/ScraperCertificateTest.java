@@ -1,9 +1,13 @@
 package keystone.acceptance.monitor;
 
-import static keystone.acceptance.InsistentKeys.showing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.nio.file.Path;
+import javax.net.SocketFactory;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.wire.netty.Security;
@@ -15,7 +19,7 @@ final class ScraperCertificateTest {
   @TempDir Path scratch;
 
   @Test
-  void itOpensOnlyTheMonitoringPort() throws Exception {
+  void itOpensOnlyTheMonitoringPort() throws IOException, InterruptedException {
     Path members = scratch.resolve("members");
     Path scrapers = scratch.resolve("scrapers");
     Keystone.run("certificates", "--out", members).succeeded();
@@ -52,5 +56,16 @@ final class ScraperCertificateTest {
     } finally {
       service.destroyForcibly().waitFor();
     }
+  }
+
+  private static SocketFactory showing(Path own, Path trusted) throws IOException {
+    SslContextBuilder client =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(trusted.resolve(Security.AUTHORITY_FILE).toFile())
+            .keyManager(
+                own.resolve(Security.CERTIFICATE_FILE).toFile(),
+                own.resolve(Security.KEY_FILE).toFile());
+    return ((JdkSslContext) client.build()).context().getSocketFactory();
   }
 }

@@ -31,7 +31,7 @@ import javax.net.ssl.X509TrustManager;
 public record PeerIdentity(KeyManager keys, TrustManager trust) {
   private static final char[] NO_PASSWORD = {};
 
-  public static PeerIdentity load(Path authority, Path certificate, Path key)
+  static PeerIdentity load(Path authority, Path certificate, Path key)
       throws IOException, GeneralSecurityException {
     Certificate[] chain = certificates(certificate);
     byte[] der =
