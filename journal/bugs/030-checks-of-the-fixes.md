@@ -1,24 +1,37 @@
 # Which fixes others have tried to break
 
-All testers were models, and none had written the fix that it tested.
+All testers were models, and none had written the fix that it tested. The fixes of their finds have had no tester unless a later row says so.
 
 | Fixes | Tried by | Result |
 |---|---|---|
-| A1's repair, A9, B1, B7, D3 | The tester of the core's fixes | Six finds, one of them a regression. All were fixed, and nobody else has tried those fixes. One cold top 10,000 timed out, and did not again |
-| A3, A5, B3, B9, C1, C4, C6, D1 | The tester of statements and rights | A5 missed a denial that came before a label's first use, which was fixed. A leak through `mergeNodes` is open |
-| The rolling upgrade from 0.3.0, A7, A8, and A2 without faults | The tester of upgrades | Three loaded runs forward, back, forward and through `admin finalize` lost nothing. A killed restore to `latest` is open. Once, events of the feed differed by position, unexplained |
-| A4, A6, A10, A11, B2, B4 to B6, B8, C2, C3, C5, C7, C8, D2, D4 to D7, D9, E1 to E3, quotas, the shell, imports in parts, relays | Nobody yet | |
+| A1's repair, A9, B1, B7, D3 | The tester of the core's fixes | Six finds, one a regression, all fixed. One cold top 10,000 timed out, and did not again |
+| A3, A5, B3, B9, C1, C4, C6, D1 | The tester of statements and rights | A5 missed an early denial, and `mergeNodes` leaked. Both are fixed |
+| The rolling upgrade from 0.3.0, A7, A8, and A2 without faults | The tester of upgrades | Three loaded runs lost nothing. A killed restore to `latest` and the feed's positions are fixed |
+| A4, A9, B2, B7, B8, D2, D7, E2 | The second tester of the promises | Six finds, two of them regressions. Five are fixed. An open `DROP` still drops an identical key that was declared since, which its developer judged right. No wrong answer in 9,821 writes and 2,317 snapshots through 21 faults |
+| A11, B4 to B6, C2, C8, D6, parts of C5 and E1, quotas, the shell | The second tester of connectors | Nine finds, one a regression, all fixed |
+| A2 under faults, A6, A10, C3, C7, D5, D9, imports in parts | The second tester of operators' tools | Seven finds, one a regression, all fixed |
+| Edges that come into sight, the feed across an upgrade, A12, killed restores, large commands, H12 | The tester of the feed's and restores' fixes | Four finds, all fixed. One was a new hang of a proxy, and one a new wrong restore |
+| Imports, retentions' commits, path searches, HTTP, stamps, renewals | The tester of imports' and Cypher's fixes | Four finds, two of them regressions. All are fixed, but for a last instant of `import --from`. 21,375 path statements matched brute force |
+| C6's second part, `SHOW TRANSACTIONS`, reordered replays | The tester of the fixes of rights | A new lost update in replays, which is fixed, and two narrow leaks, which are open |
+| D4, E3, relays, H11 | Nobody yet | |
 
-`verify --planned --feed --upgrade-to` from 0.3.0 was twice stopped by its runner's time limit, and so has no verdict. The second run had
-passed `admin finalize`, with one violation of `SEAMLESS` in the roll-back: a transaction of several statements failed as `Outdated`. One other
-run of `verify` ended before its first fault, probably because `Round` drew a partition from a status that had no figures yet. [Both have been
-followed up](030-found-a-flush-failed-a-replay.md), and a later run passed.
+**Changed tests.** Testers read these, and found them as strict or stricter unless noted.
 
-**Changed tests.** The tester of statements and rights read the changes to `CatalogCommitTest` and `ClosedVertexTest`, which had required
-bugs, and to `LateCommitTest`, `AbandonedWorkTest` and `HiddenKeyOrderTest`, which are as strict or stricter. It objected that
-`StarvedNodesTest` makes a known issue of a seed that had passed, with no attempt at a fix. That is so. `SoundFeed`, `FeedCopy` and `DrillsTest`
-were read by the author of the archive's fix: the first two follow the feed's new rules and still compare every event, and the third
-damages an object where it had deleted one, since a missing one is now noticed before the step that it tests.
+- `CatalogCommitTest` and `ClosedVertexTest` had required bugs. `LateCommitTest`, `AbandonedWorkTest`, `HiddenKeyOrderTest`, `ServiceCheck` and the
+  mock listings raised no objection.
+- `DrillsTest` had lost its missing object, `FeedCopy` took any creation over an expired edge, and `SchemaAndPagesTest` would have passed on empty
+  pages. All three were tightened. `StarvedNodesTest` had become a known issue with no attempt at a fix, and its cause is now fixed.
+- `LargeCommandTest` has an easier fault, which its tester found justified. `DoubtfulColumnsTest` now expects `5 kg` to stay text, and six calls
+  left `OpenDifferencesTest` because the manual never promised them. Neither is a fix.
+- Still weaker: the broken rule P7j tries one case less, `RivalImportTest` has no client with another retention, and `RetentionTest`'s known issue
+  has a looser mark of success.
 
-**Not begun.** The starved start (D8), the listed stalls (D10), lost logs that leave a trace (A12), the five outdated reproductions (E5), the
-manual's contradictions (E6), and most of the journal's refusals under E3.
+**Runs that failed.**
+
+- Seed 17 of `SimulationTest` failed at d6088148 and 389c361a. Its cold questions each took up to 8 s, and together passed the limit of 60. It passed
+  again at b4da994c, with nothing done about it, so other changes have only shifted its timing.
+- `PlannedUpgradeTest` failed once, on [a process that would not end](030-found-process-would-not-end.md).
+- `FeedConsumerTest` failed once beside other checkouts' tests. At about that time another checkout's cluster gained this test's constraint, so
+  the two probably shared a port. It did not recur in 127,199 writes.
+- Of the first 61 old reproductions at 1ee2cf2c, on two shared cores, `ops/deleted-key-stays-in-expired-edge` failed its wait of 110 s. It then passed
+  twice with that build and twice with 0.3.0, each in 101 to 105 s with its set-up. Six could not finish their set-up. The other 102 were not run.

@@ -17,6 +17,10 @@ through later hops. They now pass through groupings and unions too. `ReplayedRow
 | The stable order for every explicit transaction | It changes their plans and their memory, for the few that are replayed |
 | Running the statement again at the old version | That may be gone, which is one reason for a replay |
 
+**It first lost an update.** The tester of the fixes of rights found that rows under `SKIP` or `LIMIT` counted as tied, though their order is
+promised. A transaction read a page's ids and then its balances, a rival swapped two balances, and the write-back committed. No rows of
+such a statement tie now. Six more cases of `ReplayedOrderTest` failed before that.
+
 **Cost.** One more column reaches the end of such a plan. Not measured.
 
 **Still open.** Order is still compared inside `collect`, among ties of a last `ORDER BY`, and in a statement that writes, whose writes may

@@ -8,7 +8,7 @@ deleted, and `admin erase` said that nothing was left. The value stayed in a seg
 **Cause.** A cluster is recorded as an heir only after its replay, so the next heir knew nothing of it. The erasure's last listing passed over
 every folder that has a marker, as if its cluster were alive.
 
-**Fix (K13).** The names of replayed objects now say whose graph they were to take over. That graph's heir deletes them, by the command
+**Fix (K14).** The names of replayed objects now say whose graph they were to take over. That graph's heir deletes them, by the command
 and in the ordinary rounds of erasure. Any other upload of an unfinished restore fails the command, which names one. That covers restores by copy,
 which another run may yet use, and those of release 0.3.0, whose names do not tell.
 

@@ -188,7 +188,7 @@ public final class HistoryRestore implements AutoCloseable {
         segments);
   }
 
-  /** Each of two restores writes before it reads, so at least one sees the other (K13). */
+  /** Each of two restores writes before it reads, so at least one sees the other (K14). */
   private void recordAsHeir(long own, List<Long> takenOver) {
     List<String> records =
         takenOver.stream().map(earlier -> HistoryLayout.heir(own, earlier)).toList();

@@ -147,7 +147,7 @@ public final class Garbage {
     addFromAnyFolder(unused.stream().filter(mayDelete).toList(), onAllDeleted);
   }
 
-  /** For objects that no cluster can use, even the one in whose folder they are (K13). */
+  /** For objects that no cluster can use, even the one in whose folder they are (K14). */
   void addFromAnyFolder(List<String> names, Runnable onAllDeleted) {
     long dueNanos = loop.nowNanos() + graceNanos;
     int[] left = {names.size()};

@@ -77,7 +77,8 @@ public record Plan(
       }
     }
     // What a statement writes may depend on the order of its rows.
-    List<Evaluator> ranks = context.writes || columns.isEmpty() ? Builder.NO_TIES : builder.ranks;
+    List<Evaluator> ranks =
+        context.writes || context.hasSlice || columns.isEmpty() ? Builder.NO_TIES : builder.ranks;
     ranks.forEach(rank -> rank.require(demand));
     builder.pipeline.require(demand);
     BitSet inputs = new BitSet();

@@ -79,6 +79,9 @@ final class PlanContext {
   /** Whether it is part of a statement that takes a page of its rows. */
   boolean isPaged;
 
+  /** Whether it has a SKIP or a LIMIT, whose rows come in a stable order. */
+  boolean hasSlice;
+
   private final Set<Optimisation> disabled;
   private final Source source;
   private final Set<UnknownName> namesRead = new LinkedHashSet<>();

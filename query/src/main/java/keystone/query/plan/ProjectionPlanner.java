@@ -58,6 +58,7 @@ final class ProjectionPlanner {
     builder.scope = withItems(grouped ? before.onlyImports() : before.copy());
     sort(projection.orderBy());
     if (projection.skip() != null || projection.limit() != null) {
+      builder.context.hasSlice = true;
       boolean exhaustive = projection.limit() != null && builder.noteLimit();
       builder.add(
           new SliceStep(

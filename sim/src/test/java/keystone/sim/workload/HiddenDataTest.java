@@ -2,6 +2,7 @@ package keystone.sim.workload;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import keystone.proxy.records.LabelChanges;
 import keystone.proxy.system.Administration;
 import keystone.runtime.Fiber;
 import keystone.wire.history.HistoryState;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ways to hidden data other than a read of the present. */
@@ -71,6 +73,25 @@ final class HiddenDataTest {
     assertThat(db.with(Map.of("asOf", "before"), "ana", read))
         .as("the records go once no checkpoint is listed")
         .isEqualTo("[1][2][3][4][5]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void andWhenALaterVertexWithItsKeyLosesTheLabel() {
+    db.root(
+        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
+        "CREATE (:File {n: 1})",
+        "CALL keystone.checkpoint('before')",
+        "MATCH (f:File) SET f:Sealed",
+        "MATCH (f:File) DELETE f",
+        "CREATE (:File:Sealed {n: 1})",
+        "MATCH (f:File) REMOVE f:Sealed");
+    db.user("ana", READS, "DENY TRAVERSE ON GRAPH * NODES Sealed");
+
+    String shown = db.with(Map.of("asOf", "before"), "ana", "MATCH (f:File) RETURN f.n");
+
+    assertThat(shown).isIn("", "[1]");
+    assumeTrue(shown.isEmpty(), "Known issue: both vertices share one record");
   }
 
   private void expireLabelChanges(Function<Administration, HistoryState> history) {
