@@ -19,7 +19,10 @@ next restore would then take the bucket from it.
 ended meanwhile, both succeeded, as real processes then showed. Both inherit the same objects, so each would in time delete what the other uses. Each now looks again after it has
 written its records, and withdraws if it finds a newcomer. Two that get there together may both withdraw.
 
-**Cost.** An erasure makes one more small listing, and one of the whole bucket while another cluster's restore is unfinished. It takes 30 s more
+A later tester killed a restore inside an upload in parts, which no listing shows. So the question about unfinished uploads now covers those
+clusters' folders too. The project has no test of that.
+
+**Cost.** An erasure makes two more small listings, and one of the whole bucket while another cluster's restore is unfinished. It takes 30 s more
 when it has such objects to delete. It fails while any restore by copy into the same bucket is under way.
 
 **Tests.** Three cases of `RestoreTest`, on simulated clusters. Each failed before. None covers the deletion in an ordinary round.

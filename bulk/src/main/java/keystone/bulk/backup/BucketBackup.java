@@ -146,6 +146,7 @@ public final class BucketBackup {
       throw claimed();
     }
     try (EndpointList endpoints = new EndpointList(target)) {
+      endpoints.forget();
       boolean established = endpoints.check();
       BucketContents contents = new BucketContents(target);
       // Another worker may have begun meanwhile.

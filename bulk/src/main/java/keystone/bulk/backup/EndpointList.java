@@ -36,10 +36,13 @@ final class EndpointList implements AutoCloseable {
     endpoints = bucket.endpoints();
   }
 
+  /** Keeps what an earlier backup through this store has found from deciding the next check. */
+  void forget() {
+    endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null));
+  }
+
   /** Returns whether the bucket has recorded its list, and throws if that is another. */
   boolean check() {
-    // What an earlier check found must not decide this one.
-    endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null));
     List<String> lists =
         list(FOLDER).stream()
             .flatMap(Set::stream)

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -260,13 +261,15 @@ public final class Erasure {
   private BucketResidue survey() {
     long own = agent.image().clusterId();
     HistoryBounds bounds = jobs.sweeps().bounds();
+    Set<Long> others = UnfinishedRestores.clusters(blobs);
+    others.addAll(bounds.released());
     BucketResidue ofStore =
         Fiber.await(
             blobs
                 .origin()
                 .residue(name ->
                     (BucketLayout.isOfCluster(name, own)
-                            || bounds.released().contains(BucketLayout.clusterOf(name)))
+                            || others.contains(BucketLayout.clusterOf(name)))
                         && !Markers.isMarkerOrVote(name)
                         && !name.startsWith(HistoryLayout.NOTICES)));
     List<String> kept = new ArrayList<>(ofStore.kept());

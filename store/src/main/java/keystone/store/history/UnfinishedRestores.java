@@ -24,11 +24,7 @@ public record UnfinishedRestores(List<String> superseded, List<String> others) {
    * @param released the clusters whose objects the asker sweeps as its own
    */
   public static UnfinishedRestores find(BlobStore blobs, long own, Collection<Long> released) {
-    List<String> marks = names(blobs, HistoryLayout.RESTORES);
-    Set<Long> clusters = BucketLayout.clustersOf(marks);
-    clusters.removeAll(
-        BucketLayout.clustersOf(
-            marks.stream().filter(mark -> BucketLayout.leadingNumber(mark) > 0).toList()));
+    Set<Long> clusters = clusters(blobs);
     clusters.removeAll(released);
     clusters.remove(own);
     if (clusters.isEmpty()) {
@@ -51,6 +47,16 @@ public record UnfinishedRestores(List<String> superseded, List<String> others) {
                         && tags.stream().anyMatch(name::contains)));
     return new UnfinishedRestores(
         bySuperseded.getOrDefault(true, List.of()), bySuperseded.getOrDefault(false, List.of()));
+  }
+
+  /** Those into which a restore has begun, and none has ended. Call it on a fiber. */
+  public static Set<Long> clusters(BlobStore blobs) {
+    List<String> marks = names(blobs, HistoryLayout.RESTORES);
+    Set<Long> clusters = BucketLayout.clustersOf(marks);
+    clusters.removeAll(
+        BucketLayout.clustersOf(
+            marks.stream().filter(mark -> BucketLayout.leadingNumber(mark) > 0).toList()));
+    return clusters;
   }
 
   /** A field in the names of what a restore in place replays from a cluster's history. */
