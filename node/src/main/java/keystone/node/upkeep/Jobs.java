@@ -59,6 +59,9 @@ public final class Jobs {
   private long flushThrough;
   private long flushCount;
 
+  /** Carries fractions of a turn over, since a node with few primaries has under one a tick. */
+  private int backlogCredit;
+
   public Jobs(
       NodeParts node,
       NodeAgent agent,
@@ -124,6 +127,7 @@ public final class Jobs {
     long now = node.loop().nowNanos();
     List<Term> toFlush = new ArrayList<>();
     List<Term> awaited = new ArrayList<>();
+    List<Term> backlog = new ArrayList<>();
     boolean rehearses =
         flushCount < REHEARSALS
             && ++ticks % TICKS_A_REHEARSAL == 0
@@ -156,7 +160,7 @@ public final class Jobs {
       if (bucketLeased && term.mayStartJobs()) {
         boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
-          (isBacklogThatCanWait(term) ? awaited : toFlush).add(term);
+          (isBacklogThatCanWait(term) ? backlog : toFlush).add(term);
         } else if (mayFlush && (isAwaited(term) || term.isFlushOverdue(now))) {
           awaited.add(term);
         } else if (mayFlush
@@ -170,6 +174,8 @@ public final class Jobs {
     }
     toFlush.addAll(
         awaited.subList(0, Math.min(awaited.size(), Math.ceilDiv(led, BACKUP_FLUSH_TICKS))));
+    backlogCredit = backlogCredit % BACKUP_FLUSH_TICKS + led;
+    toFlush.addAll(backlog.stream().limit(backlogCredit / BACKUP_FLUSH_TICKS).toList());
     if (longest != null && toFlush.isEmpty()) {
       toFlush.add(longest);
     }
@@ -200,13 +206,11 @@ public final class Jobs {
     return agent.image().isSettled(term.primary.placement());
   }
 
-  /**
-   * After an outage every flush is due at once. While swapping keeps the room free, they take
-   * turns.
-   */
+  /** After an outage every flush is due at once. While there is room, they take turns. */
   private boolean isBacklogThatCanWait(Term term) {
     return term.owedFlushTicks > STALLED_FLUSH_TICKS
-        && node.replicas().swappedBytes() > 0
+        && (node.replicas().swappedBytes() > 0
+            || !(node.pressure().isHigh() || term.primary.isFull()))
         && !node.pressure().isNearlyOutOfRoom()
         && !node.pressure().isRoomWanted()
         && logBytes(term) <= node.settings().partitionLogBytes();
