@@ -79,7 +79,7 @@ starts each server in its own, so there the low priority should yield only to th
 | picocli reads the annotations of all 18 commands | 0.24 to 0.35 s of each main thread. Its 176 classes also load from outside the start-up cache |
 | The kernel | 0.5 to 2.1 s of a node's main thread, against 0.1 of a member's. Nodes have huge pages, whose [first touch is slow here](stalls.md#each-change), but I did not test without them |
 
-Two changes were built, and **neither is in the product.**
+Two changes were built, and **only the second is in the product.**
 
 The first raises the compilers' thresholds seven times for the JDK's classes alone, with `-XX:CompileCommand=CompileThresholdScaling,java.*::*,7.0` and the same
 for `jdk.*`, `sun.*` and picocli. Both sides ran at the same time on the same cores.
@@ -96,7 +96,7 @@ though: our methods are optimized before the JDK's that they inline have profile
 proxy's main thread. The next try should name only what no request runs, such as `jdk.internal.classfile`, and needs a quiet machine.
 
 The second has `Main` build the parser of only the command that is run. It can save at most the 0.3 s above and the compiling that goes with it, which would not
-close the issue. Its gain was not measured, and it came too late for the release.
+close the issue. It came with [a later look at restarts](bugs/030-d8-slow-after-a-restart.md), which has more figures.
 
 ## Measurements of release 0.1.0
 

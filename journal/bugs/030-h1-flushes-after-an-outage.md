@@ -1,0 +1,29 @@
+# An outage's flushes all began at once on nodes with ample memory
+
+**Found by** the measurer of 0.3.0, a model: 1,491 requests were refused just after an outage of 60 s, at 12,000 traversals a second.
+
+**Cause.** [The first fix](030-d7-writes-refused-for-room.md) had those flushes take turns over six seconds, but missed the main job's shape twice. It applied only
+once writes had been swapped out. It also rounded up to one flush a tick, so 16 primaries would all begin within 1.6 s.
+
+**Fix.** They take turns whenever there is room, and fractions of a turn are carried over. The cost is that a flush may come six seconds later.
+`FlushBacklogTest.theyTakeTurns` failed without it.
+
+These are single runs on four cores, of `bench churn --size 2 --nodes 4 --rate 5500 --warmup 40 --seed 70401 --at 5-65:throttle:100`. The second
+build had other fixes too, and [compiler flags that were not kept](030-d8-slow-after-a-restart.md).
+
+| Traversals after the bucket's return | Worst second's p99, ms | Seconds over 100 ms | Refused |
+|---|---|---|---|
+| Before | 1,778 | 6 | 0 |
+| After | 145 | 3 | 0 |
+
+**Open.** I saw no refusal after an outage, here or at 2,500 a second with 40% of the graph in memory. The full rate was not run. A backlog
+still gets six seconds however long the outage was, and small merges and deletes are not paced. The known issue in `FlushBacklogTest` shows the
+first of these, and not a refusal.
+
+## Relatives that did not show
+
+| Row | Attempt | Result |
+|---|---|---|
+| H7: refusals beside four scans | The first run above, with `--at 85-90:scans:4` | None refused, but 15 of 25 seconds had a p99 over 100 ms, and the worst 1,032. The cores were full, and the nodes' C2 took up to 0.65 of one. Nothing was changed. Rates of 17,500 and more were not run |
+| H3: `admin erase` took over 240 s | The checker's `erase`, seed 7310001, on two full cores, with merge jobs patched down to 96 KiB | Held. Two erasures took 52 and 91 s, each through two faults |
+| H4: a recovery took 159 s | `verify --cold --copies --imports --rate 400`, seed 7310442, for 240 s on four cores | Passed. The longest of three recoveries took 33 s. The run of merges in steps was not repeated |
