@@ -37,3 +37,9 @@ locks after one loss, not two. A logged replay hashes each row that it reads, up
 
 **Tests.** `SlowUpdateTest` and `SlowWriteBesideFlushesTest`, with the variants I4d, I4e and I5a to I5e. The test that a long update fails as retryable had
 rivals that it now gets past, so they now raise what it reads.
+
+## The first version lost updates
+
+The tester of the stores' and restarts' fixes, a model, had a long update run `SET c = a` and also write `a`. It committed a copy with 43 of 88
+acknowledged increments. `Entities` noted its use of a row before fetching it, and the log ignores uses of rows that it has not seen fetched.
+The use is now noted afterwards. `SlowUpdateTest.aLongOneMissesNoChangeOfARowThatItCopies` failed before that.

@@ -161,10 +161,10 @@ public final class Entities {
 
   /** The same, for a caller that looks only at one property, and at marks. */
   private PropertyMap row(VertexId vertex, int property) {
-    execution.graph().noteUse(vertex, property);
     if (isMissing(vertex)) {
       load(List.of(vertex));
     }
+    execution.graph().noteUse(vertex, property);
     PropertyMap row = known(vertex);
     if (row == null && !goneVertices.contains(vertex)) {
       throw deleted("node");

@@ -97,8 +97,8 @@ public interface Graph {
   WriteSet writes();
 
   /**
-   * Must hear of each property that a statement takes from a fetched whole row, apart from the
-   * marks of labels. The others may have changed by the time of its commit (I5).
+   * Must hear of each property that a statement takes from a whole row, after its fetch, apart from
+   * the marks of labels. The others may have changed by the time of its commit (I5).
    */
   default void noteUse(VertexId vertex, int property) {}
 

@@ -142,6 +142,22 @@ final class SlowUpdateTest {
     assertThat(cluster.catalog().locks()).isEmpty();
   }
 
+  @Test
+  void aLongOneMissesNoChangeOfARowThatItCopies() {
+    CompletableFuture<String> update =
+        start(
+            0,
+            ACCOUNT
+                + "MATCH (a)-[:T*80]->(b) CREATE (c:B) SET c += [a][0] WITH a, c.seen AS seen SET a.score = seen");
+    for (int run = 1; run <= 2; run++) {
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      cluster.run(1, ACCOUNT + "SET a.seen = " + run);
+    }
+    cluster.await(update);
+
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[2]");
+  }
+
   /** Each rival also writes the account, so the update must see all that commit before it (I5). */
   @ParameterizedTest
   @CsvSource(
