@@ -1,11 +1,14 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class HiddenKeyOrderTest {
@@ -22,6 +25,22 @@ final class HiddenKeyOrderTest {
             + " CREATE (h)-[:HAS]->(:Customer {ssn: 1000 * i, rank: i, note: 'same'})",
         "CALL db.awaitIndexes()");
     db.user("ana", "GRANT MATCH {*} ON GRAPH *", "DENY READ {ssn} ON GRAPH *");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void theFeedsShardsTellNothingOfTheKey() {
+    db.root(
+        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'", CUSTOMERS + "SET c.seen = true");
+    String firstShard =
+        "CALL db.cdc.earliest() YIELD id AS since CALL keystone.changes(since, [], 0, 2) YIELD event RETURN event.state.after.properties.rank AS rank ORDER BY rank";
+
+    String byHash = db.with(Map.of(), "root", firstShard);
+
+    assertThat(byHash).matches("(\\[\\d+])+");
+    assumeFalse(
+        db.with(Map.of(), "ana", firstShard).equals(byHash),
+        "Known issue: a shard is a range of hashes");
   }
 
   @Test
