@@ -9,3 +9,7 @@ user, and so changed their ids. Its copy ended with five customers for two.
 alone would have hidden every label's key from such a user. It costs four bytes of a cursor. Those from before `admin finalize` are not checked.
 
 **Test.** `HiddenDataTest.aCursorIsRefusedOnceASecondLabelHasChangedItsUsersIds`.
+
+**A gap in the fix.** The tester of the fixes of rights, a model, took the copy first and `db.cdc.current()` of the same version after the
+first such label. That cursor was stamped by the latest catalog, and so accepted. It now goes by its own version's.
+`HiddenDataTest.aCursorThatIsTakenLateStandsForTheIdsOfItsVersion` failed before that.

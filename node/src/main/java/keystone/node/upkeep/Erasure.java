@@ -289,7 +289,7 @@ public final class Erasure {
     return new BucketResidue(kept, ofStore.unknown());
   }
 
-  /** Returns the uploads that are not this cluster's to delete (K13). Call it on a fiber. */
+  /** Returns the uploads that are not this cluster's to delete (K14). Call it on a fiber. */
   private List<String> sweepUnfinishedRestores() {
     UnfinishedRestores found =
         UnfinishedRestores.find(

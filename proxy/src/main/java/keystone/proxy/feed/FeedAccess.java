@@ -31,13 +31,14 @@ public record FeedAccess(
     LongConsumer charge,
     long memoryLimitBytes,
     Function<Catalog, Visibility> visibility) {
-  public String current() {
+  /** Takes the catalog of the version, by whose ids a copy of that version may go (D12). */
+  public String current(Catalog catalog) {
     if (version < requireOn().since()) {
       throw new KeystoneException(
           ErrorCode.FEED_OFF,
           "The change feed was turned on after the version that this transaction reads");
     }
-    return Cursor.after(version, directory.latestImage(), sight());
+    return Cursor.after(version, directory.latestImage(), visibility.apply(catalog));
   }
 
   public String earliest() {

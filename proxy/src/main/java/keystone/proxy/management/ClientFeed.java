@@ -42,7 +42,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
 
   @Override
   public String current() {
-    return access().current();
+    return access().current(client.attempt().snapshot().catalog());
   }
 
   @Override

@@ -94,6 +94,29 @@ final class HiddenDataTest {
     assumeTrue(shown.isEmpty(), "Known issue: both vertices share one record");
   }
 
+  @Test
+  void aCursorThatIsTakenLateStandsForTheIdsOfItsVersion() {
+    db.root(
+        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
+        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'",
+        "CREATE (:File {n: 1}), (:File {n: 2})",
+        "CALL keystone.checkpoint('copied')",
+        "MATCH (f:File {n: 1}) SET f:Vip",
+        "CALL keystone.checkpoint('again')");
+    db.user("ana", READS, "DENY READ {*} ON GRAPH * NODES Vip");
+
+    assertThat(eventsSince("copied")).contains("changed those vertices' ids");
+    assertThat(eventsSince("again")).isEmpty();
+  }
+
+  private String eventsSince(String checkpoint) {
+    String cursor = db.with(Map.of("asOf", checkpoint), "ana", "CALL db.cdc.current()");
+    return db.cluster.outcome(
+        1,
+        db.cluster.identityOf("ana"),
+        "CALL db.cdc.query('" + cursor.substring(1, cursor.length() - 1) + "')");
+  }
+
   private void expireLabelChanges(Function<Administration, HistoryState> history) {
     db.cluster.administer(own -> {
       LabelChanges.expireAll(own, () -> history.apply(own));

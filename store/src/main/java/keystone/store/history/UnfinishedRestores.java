@@ -11,7 +11,7 @@ import keystone.runtime.Fiber;
 import keystone.store.manifest.BucketLayout;
 
 /**
- * What restores into other clusters have uploaded to a bucket, without ever ending (K13). Once such
+ * What restores into other clusters have uploaded to a bucket, without ever ending (K14). Once such
  * a cluster is discarded, nothing of its own deletes them.
  *
  * @param superseded the uploads of restores in place of a graph that the asker has taken instead
