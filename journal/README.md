@@ -91,6 +91,8 @@ product as it is now.
 | [cypher-front-end](cypher-front-end.md) | The grammar, its limits, and the comparison with Neo4j |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of release 0.2.0's bugs cost in CPU and latency |
 | [cost-of-fixes-0.3.0](cost-of-fixes-0.3.0.md) | What the fixes of release 0.3.0's bugs cost |
+| [users-promises](users-promises.md) | Where the users' pages disagreed, and which weaker promises are designs |
+| [operators-promises](operators-promises.md) | The same for the operators' pages |
 | [differential](differential.md) | Comparing generated statements with Neo4j, and the verdict on each difference |
 | [executor](executor.md) | The executor, and what each optimisation is worth |
 | [fibers](fibers.md) | How a query waits without blocking a thread |

@@ -12,8 +12,9 @@ All testers were models, and none had written the fix that it tested. The fixes 
 | A2 under faults, A6, A10, C3, C7, D5, D9, imports in parts | The second tester of operators' tools | Seven finds, one a regression, all fixed |
 | Edges that come into sight, the feed across an upgrade, A12, killed restores, large commands, H12 | The tester of the feed's and restores' fixes | Four finds, all fixed. One was a new hang of a proxy, and one a new wrong restore |
 | Imports, retentions' commits, path searches, HTTP, stamps, renewals | The tester of imports' and Cypher's fixes | Four finds, two of them regressions. All are fixed, but for a last instant of `import --from`. 21,375 path statements matched brute force |
-| C6's second part, `SHOW TRANSACTIONS`, reordered replays | The tester of the fixes of rights | A new lost update in replays, which is fixed, and two narrow leaks, which are open |
-| D4, E3, relays, H11 | Nobody yet | |
+| C6's second part, `SHOW TRANSACTIONS`, reordered replays | The tester of the fixes of rights | A new lost update in replays, a wrongly accepted cursor, and a commit that lacked its fix, all mended. Two narrow leaks and a lower limit on relabelling are open |
+| Connections to endpoints, unfinished restores, proxies that restart together, slow updates | The tester of the stores' and restarts' fixes | A new lost update in slow updates, and two gaps in restores. All are fixed, the last two without a test in the project |
+| D4, E3, relays, H1, H6, H11, benching after an election, the width of a constraint's build | Nobody yet | |
 
 **Changed tests.** Testers read these, and found them as strict or stricter unless noted.
 
@@ -23,6 +24,8 @@ All testers were models, and none had written the fix that it tested. The fixes 
   pages. All three were tightened. `StarvedNodesTest` had become a known issue with no attempt at a fix, and its cause is now fixed.
 - `LargeCommandTest` has an easier fault, which its tester found justified. `DoubtfulColumnsTest` now expects `5 kg` to stay text, and six calls
   left `OpenDifferencesTest` because the manual never promised them. Neither is a fix.
+- `CommitOrder` and `SoundFeed` are as strict. One case of `SlowUpdateTest` now requires a long update to fail where it had forbidden that, and is
+  stricter for its rivals.
 - Still weaker: the broken rule P7j tries one case less, `RivalImportTest` has no client with another retention, and `RetentionTest`'s known issue
   has a looser mark of success.
 

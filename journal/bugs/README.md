@@ -266,3 +266,39 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A slow `take-bucket` succeeded, and left flushes suspended](030-found-slow-take-bucket-outdates-its-marker.md)
 - [The interactive shell changed text](030-found-the-shell-changed-text.md)
 - [Quotas starved their team, stalled others, and missed some work](030-quotas-starved-stalled-and-missed-work.md)
+- [The import read some files in one of two ways without asking](030-a12-import-decided-on-too-little.md)
+- [An upgrade from 0.2.0 missed lost logs that had left a trace](030-a12-lost-logs-that-left-a-trace.md)
+- [A killed restore could not always be finished](030-a8-a-killed-restore-could-not-be-finished.md)
+- [The feed had no events for edges that came into sight](030-b4-edges-that-come-into-sight.md)
+- [HTTP still told of a rollback that did not happen, and guessed encodings](030-b5-gaps-in-http.md)
+- [Projections still confused a vertex with a deleted one's successor](030-b6-gaps-in-stamps.md)
+- [A new name brought later cutoffs, and renewals held too little or too much](030-b7-gaps-in-cutoffs-and-renewals.md)
+- [A failed import took back a schema that a client relied on](030-b8-an-import-took-back-its-schema.md)
+- [A storage node analysed a long text without a pause](030-d1-a-long-text-held-a-node.md)
+- [A large command never arrived, `finalize` trusted a silent member, and `take-bucket` gave up](030-d10-commands-that-gave-up-or-guessed.md)
+- [neo4j-migrations dropped the keys of empty labels, and then failed](030-d10-migrations-dropped-keys-and-failed.md)
+- [Path searches that timed out or ran out of memory](030-d10-path-searches-that-stalled.md)
+- [A slow update starved, or made its rivals fail](030-d10-slow-updates.md)
+- [After everything restarted, service came late](030-d8-slow-after-a-restart.md)
+- [An import of valid files failed because the schema was changing](030-e3-imports-failed-on-a-changing-schema.md)
+- [Three faults of the directory's upkeep, and two designs](030-e3-repairs-counts-and-an-array.md)
+- [A second import behind a slow bucket failed on a read](030-e3-second-import-behind-a-slow-bucket.md)
+- [A new leader benched healthy nodes on noisy hosts](030-e4-starved-nodes-were-benched.md)
+- [Four reproductions of old bugs could no longer finish](030-e5-outdated-reproductions.md)
+- [Flushes and exports kept the weaker of two statements](030-e6-flushes-and-exports-kept-the-weaker-promise.md)
+- [A cutoff of 1987 in milliseconds expired an edge of 1999 in seconds](030-found-a-cutoff-before-2001-expired-seconds.md)
+- [A transaction failed as `Outdated` with no rival](030-found-a-flush-failed-a-replay.md)
+- [A column that a join repeats became both ends of every edge](030-found-a-joins-column-became-both-ends.md)
+- [An import failed at its last step because a client had taken a name](030-found-a-name-was-taken-during-an-import.md)
+- [One vertex's second label changed the ids in a user's feed](030-found-a-second-label-changed-ids.md)
+- [A test of `r[0..]` was made on the path's vertices](030-found-a-whole-slice-of-edges-tested-vertices.md)
+- [Blob endpoints that returned at each other's addresses stopped all flushes](030-found-endpoints-at-each-others-addresses.md)
+- [Events moved when they were read through the next release](030-found-feed-moved-in-an-upgrade.md)
+- [A stopped process did not end on a busy machine](030-found-process-would-not-end.md)
+- [A discarded restore kept erased data, and two restores could share a graph](030-found-restores-that-never-ended.md)
+- [Backups and restores trusted a listing that was already old](030-found-stale-listings-of-backups.md)
+- [Five faults that the journal had accepted as design](030-found-what-the-record-had-accepted.md)
+- [An outage's flushes all began at once on nodes with ample memory](030-h1-flushes-after-an-outage.md)
+- [An operator's wait for an index had another team refused](030-h6-wait-for-an-index-limited-other-teams.md)
+- [Empty lists, deleted vertices and bad dates ended otherwise than in Neo4j](030-w6-empty-lists-deleted-vertices-and-dates.md)
+- [A unique constraint chose another shortest path](030-w7-a-constraint-chose-another-path.md)
