@@ -43,3 +43,5 @@ rivals that it now gets past, so they now raise what it reads.
 The tester of the stores' and restarts' fixes, a model, had a long update run `SET c = a` and also write `a`. It committed a copy with 43 of 88
 acknowledged increments. `Entities` noted its use of a row before fetching it, and the log ignores uses of rows that it has not seen fetched.
 The use is now noted afterwards. `SlowUpdateTest.aLongOneMissesNoChangeOfARowThatItCopies` failed before that.
+
+`FaultyUpgradeTest` then failed with an internal error. The log encoded its reads with no format level, which that test's next build asks for. It now writes one.

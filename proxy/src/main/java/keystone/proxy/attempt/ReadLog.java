@@ -19,6 +19,7 @@ import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
@@ -116,6 +117,7 @@ final class ReadLog {
       return storage.open(planned, input, own);
     }
     ByteWriter out = new ByteWriter();
+    out.writeLevel(Level.NEWEST);
     planned.write(out);
     input.write(out);
     ChangeCodec.writeAll(out, own);
@@ -149,6 +151,7 @@ final class ReadLog {
             && openRows < MOST_OPEN_ROWS) {
           Entry next = entries.get(asked++);
           ByteReader in = new ByteReader(next.question);
+          in.readLevel("a logged read");
           open.add(storage.open(ReadSpec.read(in), ReadInput.read(in), ChangeCodec.readAll(in)));
           openRows += next.answer.rows();
         }
