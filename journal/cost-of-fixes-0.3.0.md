@@ -7,6 +7,7 @@ No checked answer was wrong in any run. A cell has the three runs in order.
 export KEYSTONE_JAVA_OPTIONS=-Xmx16g
 A='bench churn --keystone BUILD/keystone --up=--disk-cache=4g'
 ./keystone $A --seed 61933 --size 4 --nodes 4 --server-cores 0-7 --load-cores 8-11 --warmup 25 --seconds 60 --rate 13000
+./keystone $A --seed 77141 --size 2 --nodes 12 --rate 4800
 ./keystone $A --seed 52817 --size 12 --nodes 4 --partitions 4 --rate 6000
 ```
 
@@ -24,6 +25,17 @@ A='bench churn --keystone BUILD/keystone --up=--disk-cache=4g'
 
 The medians of CPU, 397 and 392 µs, differ by less than the runs do. One run of the new build missed the p99. Its host withheld no CPU, and its
 logs were not kept, so the cause is unknown.
+
+## Twelve nodes
+
+| | 74554d49 | f8662cbf |
+|---|---|---|
+| CPU for a traversal, µs | 1,299, 1,325, 1,244 | 1,373, 1,325, 1,294 |
+| Traversals' median, ms | 9.2, 9.4, 9.0 | 9.7, 10.0, 9.4 |
+| Their p99, ms | 17.9, 18.7, 17.4 | 19.5, 19.7, 18.7 |
+| Writes' p99, ms | 25.1, 26.0, 24.8 | 27.1, 26.4, 25.7 |
+
+Every run held, with no error and 17 index builds. In each pair the new build's median was about 0.5 ms later, and its p99 over 1 ms.
 
 ## Large partitions
 

@@ -36,5 +36,7 @@ All testers were models, and none had written the fix that it tested. The fixes 
 - `PlannedUpgradeTest` failed once, on [a process that would not end](030-found-process-would-not-end.md).
 - `FeedConsumerTest` failed once beside other checkouts' tests. At about that time another checkout's cluster gained this test's constraint, so
   the two probably shared a port. It did not recur in 127,199 writes.
+- In one storm of overlapping backups, none ended for seven minutes. Another tester ran 167 more without that, and suspects a rebuild under the
+  running servers. It did find that a silent endpoint holds a backup for 369 s, as in 0.3.0: eight attempts of 45 s, with no deadline over them.
 - Of the first 61 old reproductions at 1ee2cf2c, on two shared cores, `ops/deleted-key-stays-in-expired-edge` failed its wait of 110 s. It then passed
   twice with that build and twice with 0.3.0, each in 101 to 105 s with its set-up. Six could not finish their set-up. The other 102 were not run.
