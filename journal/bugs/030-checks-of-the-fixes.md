@@ -29,6 +29,12 @@ All testers were models, and none had written the fix that it tested. The fixes 
 - Still weaker: the broken rule P7j tries one case less, `RivalImportTest` has no client with another retention, and `RetentionTest`'s known issue
   has a looser mark of success.
 
+**Runs on f8662cbf,** once each and all at the same time. The test suite had passed just before.
+
+- The 115 scripts of the testers of 0.3.0 exited with 0. So did those of the stale long update, the late cursor and the delete with no name left.
+- `power` with seed 462685 and `failover` with 648489 held, on four cores each, with default settings.
+- `verify --rate 400 --seconds 240` passed on four cores with `--cold --copies --imports` and seed 9101, and with `--feed --copies --teams 3` and 9103.
+
 **Runs that failed.**
 
 - Seed 17 of `SimulationTest` failed at d6088148 and 389c361a. Its cold questions each took up to 8 s, and together passed the limit of 60. It passed

@@ -72,7 +72,7 @@ Nearly all of those found no connection. So the time to serve again under a heav
 ## Every run
 
 All but the last had four cores. `verify` had `--rate 400` and, unless said, 240 s. The earlier runs' lengths and cores are not recorded, so these may
-differ. "Before" is 1ee2cf2c. **"After" has the three fixes and also those thresholds.** Only one run was repeated without them.
+differ. "Before" is 1ee2cf2c. **"After" has the three fixes and also those thresholds.** All that passed, but for 7310442, [passed again without them](030-checks-of-the-fixes.md).
 
 | Run | Build | Result |
 |---|---|---|
