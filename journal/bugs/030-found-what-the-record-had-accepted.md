@@ -12,8 +12,6 @@
 
 The first fix excused a proxy that the directory gave up during the wait, and so still gave 1 of 201. One that it had given up before is not asked.
 
-**Still open.** An idempotency key's record is in one partition. If that loses its last second, and the transaction's other partitions do not, a repeat
-applies there again. This was seen in a simulated cluster. A fix needs the key in every share, as a new kind of change that the rebuild replays. It was
-not built.
+A sixth, of idempotency keys after a rebuild, has [its own entry](030-found-a-rebuild-forgot-idempotency-keys.md).
 
 **Tests.** `ActivityTest`, `HiddenDataTest` and `RebuildTest`.

@@ -99,7 +99,7 @@ final class RebuildCommand implements Callable<Integer> {
         Instant.ofEpochMilli(plan.point().timeMillis()),
         plan.point().version());
     out.println(
-        "They lose what was written after that to their vertices, to the edges between those, and to their idempotency keys.");
+        "They lose what was written after that to their vertices and to the edges between those, and the idempotency keys of writes that no other partition has.");
     out.printf(
         "They keep every edge to another partition, of which %d had changed since.%n",
         plan.mendedEdges());

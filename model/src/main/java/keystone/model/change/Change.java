@@ -76,7 +76,7 @@ public sealed interface Change {
 
   /**
    * Holds a type and an unordered pair: exclusively for a MERGE that creates an edge. Stores
-   * nothing.
+   * nothing. {@link UsedKeys} has another use for it.
    *
    * @param vertex the lesser of the two ends
    * @param shared it is for an edge's new time, and conflicts only with an exclusive one (E6)

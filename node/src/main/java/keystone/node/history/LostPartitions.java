@@ -140,7 +140,7 @@ final class LostPartitions {
     spills.add(uploads.put(HistoryUploads.layoutOf(image), file, version - 1, version));
   }
 
-  private int partitionOf(VertexId vertex) {
+  int partitionOf(VertexId vertex) {
     return vertex.partition(image.partitionCount());
   }
 }

@@ -1,10 +1,13 @@
 package keystone.node.history;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.blob.BlobInfo;
@@ -42,7 +45,7 @@ import keystone.wire.history.HistoryReply;
 import keystone.wire.history.RebuiltCopy;
 
 /**
- * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q5). It runs in
+ * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q6). It runs in
  * an operator's process, and changes nothing that users see until its last step, so it can be run
  * again after any failure. Its methods block the calling fiber, and throw {@link
  * KeystoneException}.
@@ -134,13 +137,19 @@ public final class Rebuild {
     StoredRows stored = new StoredRows(blobs, loop);
     new RekeyedLabels(point.catalog(), image.catalog()).empty(partitions, archived, stored);
     EdgeMending mending = new EdgeMending(partitions, stored);
+    KeyMending keys =
+        new KeyMending(
+            partitions,
+            Math.max(loop.epochMillis(), SECONDS.toMillis(now.time().membersSeconds())));
+    Consumer<ChangeFile.Part> follow = mending::follow;
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
     ReadAhead.forEach(
         new Shards(calls).archive(now, image, others, point.version()),
         file -> blobs.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT),
-        (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, mending::follow));
+        (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, follow.andThen(keys::follow)));
     mending.flush();
+    keys.flush();
     Map<Integer, Manifest> manifests = partitions.finish();
     List<Description> checkpoints =
         history.descriptions(

@@ -89,6 +89,7 @@ public final class Attempt implements Graph {
   private long chargedWriteBytes;
   private boolean hasRead;
   private @Nullable Catalog answeredUnder;
+  private @Nullable IdempotencyKey usedKey;
 
   /** Null unless it is expected to run for long. */
   private @Nullable ReadLog log;
@@ -186,6 +187,7 @@ public final class Attempt implements Graph {
 
   /** Everything to commit, with the system's own records. Empty if the statements wrote nothing. */
   public List<Change> finalChanges(@Nullable IdempotencyKey key) {
+    usedKey = key;
     List<Change> changes = writes.changes();
     if (changes.isEmpty()) {
       return changes;
@@ -204,8 +206,12 @@ public final class Attempt implements Graph {
 
   /** What each partition is sent of its changes. */
   public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
+    var shares = Committer.byPartition(changes, snapshot().partitionCount(), lifeline);
+    if (usedKey != null) {
+      usedKey.addWitnesses(shares.values());
+    }
     return Origin.addTo(
-        Committer.byPartition(changes, snapshot().partitionCount(), lifeline),
+        shares,
         snapshot()
             .catalog()
             .withNamesOf(catalog)

@@ -3,11 +3,14 @@ package keystone.proxy.records;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.change.Change;
+import keystone.model.change.UsedKeys;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -31,7 +34,6 @@ public final class IdempotencyKey {
   private static final long KEPT_MILLIS = HOURS.toMillis(24) + MINUTES.toMillis(10);
 
   private static final int MAX_LENGTH = 256;
-  private static final int CREATED_AT = 0;
 
   private final String text;
   private final VertexId record;
@@ -71,7 +73,12 @@ public final class IdempotencyKey {
 
   /** The time must not be early, or the key is forgotten early. */
   public void markUsed(Graph graph, long nowMillis) {
-    graph.writes().putVertex(record, PropertyMap.EMPTY.with(CREATED_AT, nowMillis));
+    graph.writes().putVertex(record, UsedKeys.row(nowMillis));
+  }
+
+  /** Lets the key outlive the loss of its partition wherever the transaction does (Q6). */
+  public void addWitnesses(Collection<List<Change>> shares) {
+    UsedKeys.addWitnesses(record, shares);
   }
 
   /** Deletes the keys that have been kept long enough. */
@@ -79,7 +86,7 @@ public final class IdempotencyKey {
     Records.expireAll(
         transactor,
         Records.IDEMPOTENCY_KEY,
-        CREATED_AT,
+        UsedKeys.CREATED_AT,
         () -> transactor.earliestMillis() - KEPT_MILLIS);
   }
 }

@@ -9,6 +9,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
+import keystone.model.change.UsedKeys;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The labels of the system's records, which are part of the stored format, and what they share. */
 final class Records {
-  static final int IDEMPOTENCY_KEY = Catalog.FIRST_INTERNAL_LABEL;
+  static final int IDEMPOTENCY_KEY = UsedKeys.LABEL;
   static final int STAGED_DELETES = Catalog.FIRST_INTERNAL_LABEL + 1;
   static final int LABEL_CHANGE = Catalog.FIRST_INTERNAL_LABEL + 2;
 

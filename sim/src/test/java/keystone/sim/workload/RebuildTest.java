@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -292,7 +292,6 @@ final class RebuildTest {
   }
 
   @Test
-  @Tag("known-issue")
   void aWriteThatIsKeptKeepsItsIdempotencyKey() {
     isLost = (_, message) -> message instanceof ShardOrder;
     IntStream.range(0, 20).forEach(this::addOnce);
@@ -301,12 +300,53 @@ final class RebuildTest {
     rebuild();
     IntStream.range(0, 20).forEach(this::addOnce);
 
-    long most = (Long) run("MATCH (a:A) RETURN max(a.sum)").getFirst();
-    assumeFalse(most > 20, "Known issue: a key's record is in one partition only");
-    assertThat(most).isEqualTo(20);
+    assertThat(run("MATCH (a:A) RETURN max(a.sum)")).containsExactly(20L);
+  }
+
+  @Test
+  void aWriteThatIsLostWithItsKeyCanBeRepeated() {
+    String add = "MATCH (a:A {id: %d}) SET a.sum = coalesce(a.sum, 0) + 1";
+    String count = "MATCH (a:A) RETURN count(a.sum)";
+    isLost = (_, message) -> message instanceof ShardOrder;
+    IntStream.range(0, 40).forEach(id -> runOnce(id, add.formatted(id)));
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+    rebuild();
+    long kept = (Long) run(count).getFirst();
+    IntStream.range(0, 40).forEach(id -> runOnce(id, add.formatted(id)));
+
+    assertThat((Long) run(count).getFirst()).isGreaterThan(kept);
+    assertThat(run("MATCH (a:A) RETURN max(a.sum)")).containsExactly(1L);
+  }
+
+  @Test
+  void anEdgeThatOutlivesTheLossOfEachEndKeepsItsKey() {
+    IntConsumer link =
+        key ->
+            runOnce(
+                key,
+                "MATCH (a:A {id: %d}), (b:A {id: %d}) CREATE (a)-[:F {key: %d}]->(b)"
+                    .formatted(key % 20, 20 + key / 20, key));
+    isLost =
+        (from, message) ->
+            message instanceof PinnedManifests.Request
+                || (message instanceof ShardOrder && !from.equals("operator"));
+    IntStream.range(0, 400).forEach(link);
+    loseDisks(victims);
+    rebuild();
+    simulation.runFor(Duration.ofSeconds(5));
+    loseDisks(holdersOf(4));
+    rebuild();
+    IntStream.range(0, 400).forEach(link);
+
+    assertThat(run("MATCH ()-[f:F]->() RETURN f.key")).isNotEmpty().doesNotHaveDuplicates();
   }
 
   private void addOnce(int key) {
+    runOnce(key, "MATCH (a:A) SET a.sum = coalesce(a.sum, 0) + 1");
+  }
+
+  private void runOnce(int key, String statement) {
     Statements proxy = proxies.getFirst();
     TransactionOptions options =
         new TransactionOptions(
@@ -316,8 +356,7 @@ final class RebuildTest {
             proxy.process(),
             () -> {
               try (Transaction transaction = proxy.database().begin(options)) {
-                CalmCluster.autoCommit(
-                    transaction, "MATCH (a:A) SET a.sum = coalesce(a.sum, 0) + 1", Map.of());
+                CalmCluster.autoCommit(transaction, statement, Map.of());
               } catch (KeystoneException e) {
                 assertThat(e.code()).isEqualTo(ErrorCode.ALREADY_APPLIED);
               }

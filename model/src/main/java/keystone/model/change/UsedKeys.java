@@ -1,0 +1,61 @@
+package keystone.model.change;
+
+import java.util.Collection;
+import java.util.List;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a transaction's changes show its idempotency key. One partition stores the key's record (W9).
+ * Each one that it writes logs a <em>witness</em>, from which a rebuild can make the record again
+ * (Q6).
+ *
+ * <p>A witness holds the pair of the record and a vertex that the transaction writes. So it stores
+ * nothing, and conflicts only with what the transaction conflicts with anyway.
+ */
+public final class UsedKeys {
+  public static final int LABEL = Catalog.FIRST_INTERNAL_LABEL;
+  public static final int CREATED_AT = 0;
+
+  private UsedKeys() {}
+
+  /** The time must not be early, or the key is forgotten early. */
+  public static PropertyMap row(long nowMillis) {
+    return PropertyMap.EMPTY.with(CREATED_AT, nowMillis);
+  }
+
+  /** If there are several shares, puts a witness first in each that changes what users see. */
+  public static void addWitnesses(VertexId record, Collection<List<Change>> shares) {
+    if (shares.size() == 1) {
+      return;
+    }
+    for (List<Change> share : shares) {
+      share.stream()
+          .filter(UsedKeys::isVisible)
+          .findFirst()
+          .ifPresent(write -> share.addFirst(witness(write.vertex(), record)));
+    }
+  }
+
+  public static Change witness(VertexId written, VertexId record) {
+    return new Change.HoldPair(written, 0, record, false);
+  }
+
+  /** The record that a change is a witness of, if it is one. */
+  public static @Nullable VertexId witnessedBy(Change change) {
+    return change instanceof Change.HoldPair pair && pair.far().label() == LABEL
+        ? pair.far()
+        : null;
+  }
+
+  public static List<Change> withoutWitness(List<Change> share) {
+    return share.stream().filter(change -> witnessedBy(change) == null).toList();
+  }
+
+  private static boolean isVisible(Change change) {
+    return change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL
+        && !(change instanceof Change.HoldPair || change instanceof Change.HoldName);
+  }
+}

@@ -1,0 +1,69 @@
+package keystone.node.history;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import keystone.model.TransactionId;
+import keystone.model.VertexId;
+import keystone.model.change.Change;
+import keystone.model.change.UsedKeys;
+import keystone.wire.history.ChangeFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives rebuilt partitions the idempotency keys of the transactions that the others have kept (Q6).
+ * Its methods block the calling fiber.
+ */
+final class KeyMending {
+  private static final int CHANGES_A_FLUSH = 10_000;
+
+  private final LostPartitions lost;
+  private final long nowMillis;
+  private final Set<Change> unflushed = new LinkedHashSet<>();
+  private @Nullable Share share;
+
+  /** The last that had a witness, with the lost partitions that have been given one for it. */
+  private record Share(TransactionId id, VertexId record, BitSet witnesses) {}
+
+  KeyMending(LostPartitions lost, long nowMillis) {
+    this.lost = lost;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Takes each of the other partitions' commits in order. */
+  void follow(ChangeFile.Part part) {
+    for (Change change : part.changes()) {
+      VertexId record = UsedKeys.witnessedBy(change);
+      if (record != null) {
+        share = new Share(part.id(), record, new BitSet());
+        if (lost.hold(record)) {
+          unflushed.add(new Change.PutVertex(record, UsedKeys.row(nowMillis)));
+        }
+      } else if (share != null
+          && share.id.equals(part.id())
+          && change instanceof Change.EdgeChange half) {
+        witnessAt(half.far(), share);
+      }
+    }
+    if (unflushed.size() >= CHANGES_A_FLUSH) {
+      flush();
+    }
+  }
+
+  /** Call it once more after the last commit. */
+  void flush() {
+    if (!unflushed.isEmpty()) {
+      lost.commit(new ArrayList<>(unflushed));
+      unflushed.clear();
+    }
+  }
+
+  /** After a further loss, a mended half may be all that is left of its transaction. */
+  private void witnessAt(VertexId end, Share of) {
+    if (lost.hold(end) && !of.witnesses.get(lost.partitionOf(end))) {
+      of.witnesses.set(lost.partitionOf(end));
+      unflushed.add(UsedKeys.witness(end, of.record));
+    }
+  }
+}
