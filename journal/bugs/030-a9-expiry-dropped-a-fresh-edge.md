@@ -34,8 +34,7 @@ closed until its session ends. Ordinary moves of a cutoff close nothing, and nor
 
 A third tester, a model, found that a *shorter* retention that was called for on an empty type was not judged again, and expired all 100 edges that came
 before its commit. Its commit now looks again. `JudgedAtCommitTest` has the case, which failed before. Closing the type for that was tried, and `AbandonedWorkTest`
-again showed a stalled call blocking its correction. So edges that commit between that look and the command get past the guard, which is a known issue.
-They are in the right unit, and older than the retention that was asked for.
+again showed a stalled call blocking its correction. [A later fix](030-found-a-shorter-retention-raced-old-edges.md) closes it, and lets the correction through.
 
 That tester also found that a misspelt property committed on a type that had gained its first edges since the call, and could then never be changed. Release 0.3.0 had
 refused that of a retention. The commit now judges the spelling again, of a first cutoff too. Both cases of `JudgedAtCommitTest` failed before.
@@ -49,6 +48,8 @@ hold them to. For the same reason its cutoff does not judge numbers below a bill
 [Believing the proxy](a7-one-proxys-clock.md) has lost data before, and [running on](a14-clocks-without-a-witness.md) breaks the promise that keeps an old backup's edges.
 `RetentionTest` now shows why the clocks cannot decide: it takes one cluster from slow clocks to right ones, and another from right ones to fast ones. Each sees the same leap.
 The first should catch up, and the second would lose every live edge if it did.
+The edges' own times cannot decide either: shift the calendar of one history by two days, its clients' clocks included, and it is the other, byte for byte. So no rule inside the cluster
+is right in both, and only a source of time that is trusted could be. The test counts the bug as fixed only if the retention is then within 2 s of the clocks.
 
 **Tests.** Ten cases of `JudgedAtCommitTest` failed on the old code. `RetainedImportTest.soDoesAFirstCutoff` has the importer's side.
 Four cases of `RetentionFitTest` failed with the two gaps open.

@@ -171,7 +171,7 @@ final class RetentionTest {
     assumeFalse(
         afterCorrection == afterMistake,
         "Known issue: clocks that are put right look like a leap, which halts the retention");
-    assertThat(afterCorrection).isLessThan(KEPT_SECONDS);
+    assertThat(afterCorrection).isBetween(0L, 2L);
   }
 
   /** Returns how far the retention ends up behind the clocks. */

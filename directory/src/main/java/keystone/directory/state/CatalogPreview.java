@@ -27,6 +27,7 @@ public final class CatalogPreview {
       case SessionCommand.SetTimeProperty time -> editor.times().set(time);
       case SessionCommand.SetRetention set -> editor.times().setRetention(set);
       case SessionCommand.Expire set -> editor.times().expire(set.expiry());
+      case SessionCommand.OpenFence fence -> editor.open(fence);
       case SessionCommand.Requirement _ -> {}
       default -> throw new IllegalArgumentException("a transaction cannot make " + change);
     }

@@ -14,6 +14,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -36,11 +37,15 @@ public final class CatalogDraft {
   private final List<SessionCommand> changes = new ArrayList<>();
   private final Set<Integer> awaitedBuilds = new TreeSet<>();
   private final List<Judged> judged = new ArrayList<>();
+  private final List<Rival> rivals = new ArrayList<>();
   private Catalog catalog;
   private int lastId;
 
   /** An edit whose judgement must not see what the draft had expired before it. */
   private record Judged(int type, CatalogEdit.Verdict verdict, Catalog before, int firstChange) {}
+
+  /** Another commit, which has a type closed in order to set its expiry. */
+  public record Rival(TimeProperty time, SessionCommand.OpenFence opening) {}
 
   /** Starts from the catalog of a version, with the names, users and teams of one no older. */
   public CatalogDraft(Catalog base, long version, Catalog named) {
@@ -97,6 +102,16 @@ public final class CatalogDraft {
         .forEach((type, verdict) -> judged.add(new Judged(type, verdict, catalog, changes.size())));
     edit.changes().forEach(this::apply);
     edits.add(edit);
+  }
+
+  /** Has the commit outdate a rival and open its fence, in place of waiting for that (E7). */
+  public void displace(Rival rival) {
+    rivals.add(rival);
+    catalog = CatalogPreview.after(catalog, rival.opening, lastId, version);
+  }
+
+  public List<Rival> rivals() {
+    return rivals;
   }
 
   /** Has the commit wait for a constraint that another transaction has declared. */

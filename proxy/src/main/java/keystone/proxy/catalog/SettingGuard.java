@@ -40,6 +40,11 @@ public final class SettingGuard {
     };
   }
 
+  /** The request's own setting has passed this guard, and must not outdate its next. */
+  public void advanceTo(CommandResult applied) {
+    seenVersion = applied.version();
+  }
+
   /**
    * Returns whether the directory refused a command on account of this guard, so that it may be
    * sent again.

@@ -99,8 +99,12 @@ public record Fences(
                     .anyMatch(lock::has));
   }
 
+  public static boolean stands(Catalog.Fence fence, Catalog catalog) {
+    return catalog.fences().stream().anyMatch(other -> isSame(other, fence));
+  }
+
   public static void requireStanding(Catalog.Fence fence, Catalog catalog) {
-    if (catalog.fences().stream().noneMatch(other -> isSame(other, fence))) {
+    if (!stands(fence, catalog)) {
       throw new KeystoneException(
           ErrorCode.UNAVAILABLE,
           "The session with the directory expired, and with it the hold on the labels."

@@ -50,7 +50,7 @@ public final class CatalogCommit {
 
   /** For a transaction whose writes are prepared. It has no schema commands. */
   public long publishWith(PendingWrites.Claim prepared, WriteSet writes) {
-    try (ClosedTypes closed = new ClosedTypes(administration)) {
+    try (ClosedTypes closed = new ClosedTypes(administration, guard)) {
       List<SessionCommand> changes = guarded(closed.judge(draft, writes));
       prepared.pass(closed.fences());
       long version = publishTogether(changes, prepared);
@@ -83,7 +83,7 @@ public final class CatalogCommit {
     }
     if (draft.hasVerdicts()) {
       // Such a call counts as a write, so there are no schema commands.
-      try (ClosedTypes closed = new ClosedTypes(administration)) {
+      try (ClosedTypes closed = new ClosedTypes(administration, guard)) {
         long version = publish(closed.judge(draft, new WriteSet()));
         closed.noteOpened();
         return version;
@@ -166,7 +166,7 @@ public final class CatalogCommit {
   }
 
   /** The draft took these changes, so the catalog has changed since its snapshot. */
-  private static StaleSnapshot stale(CommandResult refusal) {
+  static StaleSnapshot stale(CommandResult refusal) {
     return new StaleSnapshot(
         ErrorCode.CONFLICT, refusal.message().replace(". Nothing was applied; retry", ""));
   }

@@ -1,15 +1,23 @@
 package keystone.proxy.schema;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
+import keystone.model.ErrorCode;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.catalog.FenceHistory;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.io.Level;
 import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.SettingGuard;
 import keystone.proxy.locks.Fences;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.system.Administration;
 import keystone.query.graph.WriteSet;
+import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 
 /**
@@ -18,16 +26,33 @@ import keystone.wire.directory.SessionCommand;
  */
 final class ClosedTypes implements AutoCloseable {
   private final Administration administration;
+  private final SettingGuard guard;
   private final List<Catalog.Fence> fences = new ArrayList<>();
 
-  ClosedTypes(Administration administration) {
+  ClosedTypes(Administration administration, SettingGuard guard) {
     this.administration = administration;
+    this.guard = guard;
+  }
+
+  /**
+   * Keeps another proxy's commit that has stalled from blocking its own correction (E7). An import
+   * is left alone, and is known by the labels that it closes too.
+   */
+  static void displaceRival(CatalogDraft draft, TimeProperty time, long ownSession) {
+    draft.catalog().fences().stream()
+        .filter(fence -> fence.labels().length == 0 && fence.session() != ownSession)
+        .filter(fence -> Arrays.stream(fence.types()).anyMatch(type -> type == time.type()))
+        .map(ClosedTypes::openingOf)
+        .forEach(opening -> draft.displace(new CatalogDraft.Rival(time, opening)));
   }
 
   /** Returns what to send for a draft, or throws if the times with these writes rule it out. */
   List<SessionCommand> judge(CatalogDraft draft, WriteSet writes) {
     if (!draft.hasVerdicts()) {
       return draft.changes();
+    }
+    if (!draft.rivals().isEmpty()) {
+      outdate(draft.rivals());
     }
     for (List<Integer> types :
         draft.judgedTypes().stream()
@@ -40,14 +65,37 @@ final class ClosedTypes implements AutoCloseable {
         administration.read(writes, latest -> draft.judgedBy(latest::open));
     List<SessionCommand> changes = new ArrayList<>();
     for (Catalog.Fence fence : fences) {
-      Fences.requireStanding(fence, administration.latestCatalog());
+      if (!Fences.stands(fence, administration.latestCatalog())) {
+        throw new StaleSnapshot(
+            ErrorCode.CONFLICT, "The type was reopened while its times were judged");
+      }
       if (administration.loop().level().has(Level.SECOND)) {
         changes.add(new SessionCommand.RequireFence(fence.session()));
       }
-      changes.add(new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types()));
+      changes.add(openingOf(fence));
     }
     changes.addAll(judged);
     return changes;
+  }
+
+  /** A cutoff for no kind of time expires nothing, but is a setting, so the rivals' fail (C4). */
+  private void outdate(List<CatalogDraft.Rival> rivals) {
+    List<SessionCommand> changes = new ArrayList<>();
+    for (CatalogDraft.Rival rival : rivals) {
+      Expiry nothing = new Expiry(rival.time().type(), rival.time().property(), Map.of());
+      changes.add(rival.opening());
+      changes.add(guard.around(new SessionCommand.Expire(nothing)));
+    }
+    CommandResult result = administration.call(new SessionCommand.ChangeCatalog(changes));
+    if (result.error() != null) {
+      guard.renewAfter(result);
+      throw CatalogCommit.stale(result);
+    }
+    guard.advanceTo(result);
+  }
+
+  private static SessionCommand.OpenFence openingOf(Catalog.Fence fence) {
+    return new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types());
   }
 
   List<Catalog.Fence> fences() {

@@ -193,8 +193,20 @@ public record ExpiryChanges(
           }
           return upToDate.get();
         };
-    // A new length closes nothing, or a call that has stalled would block its own correction.
-    return staysFit ? edit.revised(verdict) : edit.judgedAgain(type, verdict);
+    if (staysFit) {
+      ClosedTypes.displaceRival(draft, time, administration.session());
+    }
+    return staysFit && (hadTimes || !gainsOn(draft.base().time(type), retention))
+        ? edit.revised(verdict)
+        : edit.judgedAgain(type, verdict);
+  }
+
+  /** Whether a retention may expire edges that the committed one takes. */
+  private static boolean gainsOn(@Nullable TimeProperty committed, Retention next) {
+    Retention last = committed == null ? null : committed.retention();
+    return last == null
+        || next.seconds() < last.seconds()
+        || next.clockSeconds() - next.seconds() > last.clockSeconds() - last.seconds();
   }
 
   private static boolean refusesOtherTimes(@Nullable TimeProperty committed, Retention.Unit unit) {

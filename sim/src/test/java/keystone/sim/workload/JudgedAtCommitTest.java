@@ -1,18 +1,13 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.proxy.access.Identity;
-import keystone.wire.directory.SessionCommand;
-import keystone.wire.directory.Tick;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,28 +97,6 @@ final class JudgedAtCommitTest {
     cluster.run(0, "CREATE ()-[:T {ts: timestamp() - 7200000}]->()");
     assertThat(open.commit()).contains("every edge");
     assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
-  }
-
-  @Test
-  @Tag("known-issue")
-  void evenIfTheyComeWhileItsCommandIsOnItsWay() {
-    cluster.run(0, RETAIN.replace("PT1H", "P365D"));
-    OpenTransaction open = OpenTransaction.after(cluster, RETAIN);
-    List<Tick> held = new ArrayList<>();
-    cluster
-        .simulation
-        .network()
-        .setTap((_, _, message) ->
-            !(message instanceof Tick tick
-                && tick.work().commands().stream()
-                    .anyMatch(SessionCommand.ChangeCatalog.class::isInstance)
-                && held.add(tick)));
-    CompletableFuture<String> commit = open.startCommit();
-    cluster.runUntil(() -> !held.isEmpty());
-    cluster.run(0, "MATCH (a:A {id: 1}) CREATE (a)-[:T {ts: timestamp() - 7200000}]->(a)");
-    cluster.simulation.network().setTap((_, _, _) -> true);
-    assumeFalse(
-        cluster.await(commit).equals("ok"), "Known issue: a new length is judged without a fence");
   }
 
   @Test
