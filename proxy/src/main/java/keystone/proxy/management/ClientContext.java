@@ -9,6 +9,7 @@ import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Caller;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.feed.Author;
+import keystone.proxy.feed.FeedProgress;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
 import keystone.wire.directory.SessionCommand;
@@ -21,8 +22,20 @@ public record ClientContext(
     Lifeline lifeline,
     RightsWatch rights,
     AdministrativeCalls calls,
-    LastingEffects effects)
+    LastingEffects effects,
+    FeedProgress feedProgress)
     implements Caller {
+  public ClientContext(
+      ManagementServices services,
+      Identity identity,
+      Author author,
+      Lifeline lifeline,
+      RightsWatch rights,
+      AdministrativeCalls calls,
+      LastingEffects effects) {
+    this(services, identity, author, lifeline, rights, calls, effects, new FeedProgress());
+  }
+
   @Override
   public Author author() {
     return author.withUserId(userId());

@@ -58,7 +58,8 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
       meter.stop();
       meter.excuseStep();
     }
-    return FeedEvents.after(cursor, shard, access(), authorsShown());
+    return FeedEvents.after(
+        cursor, shard, access(), authorsShown(), client.caller().feedProgress());
   }
 
   /** Each is judged by its name of today. One who was dropped is not whoever has the name now. */
@@ -87,7 +88,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
         client.services().directory(),
         client.services().archive(),
         client.caller().lifeline(),
-        attempt.snapshot().version(),
+        client.caller().feedProgress().currentVersion(attempt.snapshot()),
         attempt::checkpoint,
         attempt::charge,
         attempt.memoryLimitBytes(),

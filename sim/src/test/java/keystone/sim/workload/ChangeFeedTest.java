@@ -95,6 +95,28 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void theCurrentCursorIsNotBeforeAnEventThatItsTransactionHasHad() {
+    String count = "CALL db.cdc.query($from) YIELD id RETURN count(*)";
+    var consumer =
+        cluster.start(
+            1,
+            transaction -> {
+              CalmCluster.step(transaction, "CALL db.cdc.current()", Map.of());
+              Fiber.sleep(Duration.ofSeconds(5).toNanos());
+              assertThat(CalmCluster.step(transaction, count, Map.of("from", from)))
+                  .isEqualTo("[1]");
+              return CalmCluster.step(transaction, "CALL db.cdc.current()", Map.of());
+            });
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    run("MATCH (a:A {id: 1}) SET a.x = 2");
+    String row = cluster.await(consumer);
+    from = row.substring(1, row.length() - 1);
+    run("MATCH (a:A {id: 1}) SET a.x = 3");
+
+    assertThat(events("[]", "event.state.after.properties.x")).isEqualTo("[3]");
+  }
+
+  @Test
   void aDeletedEdgeShowsItsPropertiesAndBothEnds() {
     run("MATCH (a:A {id: 2}) DETACH DELETE a");
 
