@@ -1,12 +1,16 @@
 package keystone.bulk.export;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +27,7 @@ final class ExportFolder {
 
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
+  private final Map<String, Path> tableFolders = new HashMap<>();
   private final List<ExportManifest.Entry> entries = new ArrayList<>();
 
   ExportFolder(Path folder) throws IOException {
@@ -67,14 +72,28 @@ final class ExportFolder {
 
   /** Names a Parquet file in the folder of a label or a type, which it makes if need be. */
   synchronized Path newPart(boolean edges, String name) throws IOException {
-    Path kind = folder.resolve(edges ? "edges" : "nodes");
-    for (Path level : List.of(kind, kind.resolve(name))) {
-      if (!Files.isDirectory(level)) {
-        created.add(Files.createDirectory(level));
-      }
+    String table = (edges ? "edges/" : "nodes/") + name;
+    Path parent = tableFolders.get(table);
+    if (parent == null) {
+      parent = newTableFolder(table);
+      tableFolders.put(table, parent);
     }
-    created.add(kind.resolve(name, "part-" + created.size() + ".parquet"));
+    created.add(parent.resolve("part-" + created.size() + ".parquet"));
     return created.getLast();
+  }
+
+  /** Where the file system ignores letter case, another table may have taken the name. */
+  private Path newTableFolder(String table) throws IOException {
+    Path free = folder.resolve(table);
+    Path kind = requireNonNull(free.getParent());
+    if (!Files.isDirectory(kind)) {
+      created.add(Files.createDirectory(kind));
+    }
+    for (int number = 2; Files.exists(free); number++) {
+      free = folder.resolve(table + "-" + number);
+    }
+    created.add(Files.createDirectory(free));
+    return free;
   }
 
   synchronized void finished(ExportManifest.Entry entry) {
@@ -100,6 +119,7 @@ final class ExportFolder {
       throw new UncheckedIOException("cannot empty the export's folder: " + e.getMessage(), e);
     }
     created.clear();
+    tableFolders.clear();
     entries.clear();
   }
 }
