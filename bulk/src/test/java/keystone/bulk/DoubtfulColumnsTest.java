@@ -27,7 +27,7 @@ final class DoubtfulColumnsTest extends ImportFixture {
     types.put("amount", "double");
     assertThat(graphOf(csv)).contains("A(id=4711){amount=" + Double.valueOf(one) + "}");
     types.clear();
-    reading = new ReadOptions(UTF_8, null, new NumberStyle(true, '.'), Set.of(), 0, false);
+    reading = new ReadOptions(UTF_8, null, null, new NumberStyle(true, '.'), Set.of(), 0, false);
     assertThat(graphOf(csv)).contains("A(id=4711){amount=" + one.replace(".", "") + "}");
   }
 

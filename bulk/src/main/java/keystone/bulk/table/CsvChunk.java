@@ -27,6 +27,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     try {
       CsvReader.builder()
           .fieldSeparator(format.delimiter())
+          .quoteCharacter(options.quote())
           .maxBufferSize(2 * options.maxRowChars())
           .trimWhitespacesAroundQuotes(format.padded())
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)

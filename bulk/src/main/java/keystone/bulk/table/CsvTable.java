@@ -131,7 +131,7 @@ final class CsvTable implements Table {
       if (format.header.isEmpty()) {
         throw new BulkException(name + " is empty: it needs at least a header line");
       }
-      cutter = new RecordCutter(name, text, format, line, options.maxRowChars());
+      cutter = new RecordCutter(name, text, format, line, options);
     } catch (IOException | RuntimeException e) {
       file.close();
       throw explain(e);
@@ -275,6 +275,7 @@ final class CsvTable implements Table {
     try {
       return CsvReader.builder()
           .fieldSeparator(separator)
+          .quoteCharacter(options.quote())
           .trimWhitespacesAroundQuotes(true)
           .ofSingleCsvRecord(headerLine)
           .getFields()

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * How text files are written.
  *
  * @param delimiter null to take it from the header line
+ * @param quoting whether a quote at the start of a cell encloses it. Null if nobody has said: then
+ *     it does, but a {@link DoubtfulRecord} is refused
  * @param nullTexts cells that stand for no value, as an empty one does
  * @param skippedLines how many lines come before each header
  * @param exported export wrote them, so nothing is guessed: every line after the first is a row
@@ -17,15 +19,21 @@ import org.jspecify.annotations.Nullable;
 public record ReadOptions(
     Charset encoding,
     @Nullable Character delimiter,
+    @Nullable Boolean quoting,
     NumberStyle numbers,
     Set<String> nullTexts,
     int skippedLines,
     boolean exported) {
   public static final ReadOptions EXPORT =
-      new ReadOptions(StandardCharsets.UTF_8, ',', NumberStyle.PLAIN, Set.of(), 0, true);
+      new ReadOptions(StandardCharsets.UTF_8, ',', true, NumberStyle.PLAIN, Set.of(), 0, true);
 
   public static final ReadOptions DEFAULT =
-      new ReadOptions(StandardCharsets.UTF_8, null, NumberStyle.PLAIN, Set.of(), 0, false);
+      new ReadOptions(StandardCharsets.UTF_8, null, null, NumberStyle.PLAIN, Set.of(), 0, false);
+
+  /** Without quoting, the second half of a character, with which no decoded cell can start. */
+  char quote() {
+    return Boolean.FALSE.equals(quoting) ? Character.MIN_LOW_SURROGATE : '"';
+  }
 
   /** No row is longer. An export's must hold the largest vertex, which grows as text. */
   public int maxRowChars() {

@@ -2,6 +2,7 @@ package keystone.bulk.table;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import keystone.bulk.BulkException;
@@ -18,7 +19,7 @@ final class RecordCutter {
   private final String file;
   private final Reader reader;
   private final CsvTable.Format format;
-  private final int maxRowChars;
+  private final ReadOptions options;
   private char[] buffer = new char[Table.CHUNK_CHARS];
   private int length;
   private long line;
@@ -31,8 +32,8 @@ final class RecordCutter {
   private int openQuoteLine;
 
   RecordCutter(
-      String file, Reader reader, CsvTable.Format format, long firstLine, int maxRowChars) {
-    this.maxRowChars = maxRowChars;
+      String file, Reader reader, CsvTable.Format format, long firstLine, ReadOptions options) {
+    this.options = options;
     this.file = file;
     this.reader = reader;
     this.format = format;
@@ -43,10 +44,10 @@ final class RecordCutter {
     fill();
     scan();
     while (cut == 0 && !ended) {
-      if (buffer.length >= maxRowChars) {
+      if (buffer.length >= options.maxRowChars()) {
         throw openQuoteLine >= 0
             ? unclosedQuote()
-            : failure(0, "the row is longer than " + maxRowChars + " characters");
+            : failure(0, "the row is longer than " + options.maxRowChars() + " characters");
       }
       buffer = Arrays.copyOf(buffer, buffer.length * 2);
       fill();
@@ -54,6 +55,9 @@ final class RecordCutter {
     }
     if (ended && openQuoteLine >= 0) {
       throw unclosedQuote();
+    }
+    if (ended && lines > linesBeforeCut) {
+      requireOneRecord(length);
     }
     int pieceLength = ended ? length : cut;
     Piece piece = new Piece(buffer, pieceLength, line);
@@ -88,6 +92,7 @@ final class RecordCutter {
 
   private void scan() {
     char[] chars = buffer;
+    char quote = options.quote();
     int closingQuote = -2;
     cut = 0;
     linesBeforeCut = 0;
@@ -101,16 +106,30 @@ final class RecordCutter {
       if (c == '\n' || (c == '\r' && at + 1 < end && chars[at + 1] != '\n')) {
         lines++;
         if (openQuoteLine < 0) {
+          if (lines > linesBeforeCut + 1) {
+            requireOneRecord(at);
+          }
           cut = at + 1;
           linesBeforeCut = lines;
         }
-      } else if (c == '"' && openQuoteLine >= 0) {
+      } else if (c == quote && openQuoteLine >= 0) {
         openQuoteLine = -1;
         closingQuote = at;
-      } else if (c == '"' && (startsField(at) || closingQuote == at - 1)) {
+      } else if (c == quote && (startsField(at) || closingQuote == at - 1)) {
         // A quote is special only at the start of a field, or doubled inside a quoted one.
         openQuoteLine = lines;
       }
+    }
+  }
+
+  /** For a record of several lines, from the cut to here. */
+  private void requireOneRecord(int end) {
+    if (options.quoting() == null
+        && DoubtfulRecord.mayBeRows(CharBuffer.wrap(buffer, cut, end - cut), format)) {
+      throw failure(
+          linesBeforeCut,
+          "cannot tell whether quotes join this line and those after it into one row, since each has"
+              + " the header's width. Pass --quotes if they do, or --no-quotes if they are text");
     }
   }
 
@@ -126,7 +145,8 @@ final class RecordCutter {
   }
 
   private BulkException unclosedQuote() {
-    return failure(openQuoteLine, "a quote is opened and never closed");
+    return failure(
+        openQuoteLine, "a quote is opened and never closed. If quotes are text, pass --no-quotes");
   }
 
   private BulkException failure(int lineInBuffer, String message) {

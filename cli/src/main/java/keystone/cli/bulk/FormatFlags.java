@@ -48,6 +48,13 @@ final class FormatFlags {
   private @Nullable String delimiter;
 
   @Option(
+      names = "--quotes",
+      negatable = true,
+      description =
+          "Whether \" encloses cells, or is text. Default: it encloses them, unless that is in doubt.")
+  private @Nullable Boolean quoting;
+
+  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       defaultValue = "UTF-8",
@@ -82,7 +89,7 @@ final class FormatFlags {
     NumberStyle numbers =
         BadFlags.checking(() -> new NumberStyle(decimalComma, thousandsSeparator));
     ReadOptions given =
-        new ReadOptions(charset(), separator(), numbers, nullTexts, skippedLines, false);
+        new ReadOptions(charset(), separator(), quoting, numbers, nullTexts, skippedLines, false);
     if (exported && !given.equals(ReadOptions.DEFAULT)) {
       throw new BadFlags(
           "an export is read as it was written, so --from takes no --delimiter, --encoding,"
