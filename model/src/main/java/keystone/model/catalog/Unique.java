@@ -108,6 +108,11 @@ public record Unique(
     return state == State.READY;
   }
 
+  /** Whether it has been ready, so that users rely on it even if it is being built again. */
+  public boolean hasHeld() {
+    return isReady() || isRestoring();
+  }
+
   /** Whether an earlier release built it, and no check has yet found it whole (U11). */
   public boolean needsCheck() {
     return isReady() && percent() < 100;

@@ -292,6 +292,22 @@ final class RebuildTest {
   }
 
   @Test
+  void eventsKeepTheirKeysWhileAConstraintIsBuiltAgain() {
+    run("CREATE CONSTRAINT pair FOR (a:A) REQUIRE (a.u, a.id) IS KEY");
+    loseDisks(victims);
+    rebuild();
+
+    run("MATCH (a:A {id: 7}) SET a.seen = true");
+    assertThat(observer.image().catalog().uniques())
+        .anyMatch(each -> each.name().equals("pair") && each.isRestoring());
+
+    assertThat(
+            run(
+                "CALL db.cdc.earliest() YIELD id AS start CALL db.cdc.query(start) YIELD event RETURN event.keys.A"))
+        .containsExactly(List.of(Map.of("id", 7L), Map.of("u", 7L, "id", 7L)));
+  }
+
+  @Test
   void aWriteThatIsKeptKeepsItsIdempotencyKey() {
     isLost = (_, message) -> message instanceof ShardOrder;
     IntStream.range(0, 20).forEach(this::addOnce);

@@ -60,7 +60,7 @@ public record CommitSchema(
   public static CommitSchema of(Catalog catalog) {
     return new CommitSchema(
         catalog.uniques().stream()
-            .filter(each -> each.isReady() && each.type().kind() == ConstraintType.Kind.KEY)
+            .filter(each -> each.hasHeld() && each.type().kind() == ConstraintType.Kind.KEY)
             .map(each -> new Key(each.type().onEdges(), each.label(), each.properties()))
             .toList(),
         catalog.properties().names().size(),
