@@ -10,7 +10,7 @@
 | After `admin erase`, `gds.wcc.stream` gave a deleted vertex's key, in its id | No proxy heard of an erasure | From level 2 the directory keeps its version, and a proxy with graphs asks each second | Graphs must be projected again |
 | Just after a rebuild, 29 of 29 duplicates got in, and the constraint was dropped | It was built as a new one, which yields to writes | From level 2 it is `RESTORING`, and writes that take a value yield to it | Those writes wait for the whole build |
 
-The first fix excused a proxy that the directory gave up during the wait, and so still gave 1 of 201. One that it had given up before is not asked.
+The first fix excused a proxy that the directory gave up during the wait, and so still gave 1 of 201. One that it had given up before was [left out too](030-found-a-paused-proxys-transactions-vanished.md).
 
 A sixth, of idempotency keys after a rebuild, has [its own entry](030-found-a-rebuild-forgot-idempotency-keys.md).
 

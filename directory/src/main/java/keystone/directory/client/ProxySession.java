@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
 import keystone.runtime.Loop;
@@ -81,6 +82,7 @@ public final class ProxySession {
   private WorkDeadline deadline = WorkDeadline.NONE;
   private @Nullable ListingListener outliers;
   private @Nullable ListingListener values;
+  private ObjLongConsumer<ReadVersion> watcher = (_, _) -> {};
   private long session;
   private long nonce;
   private List<Long> pins = List.of();
@@ -237,6 +239,14 @@ public final class ProxySession {
     values = ofValues;
   }
 
+  /**
+   * Tells of each version before it is published, and of when its tick was sent. The session was
+   * live after that time, however long the reply has waited.
+   */
+  public void tellOfVersions(ObjLongConsumer<ReadVersion> listener) {
+    watcher = listener;
+  }
+
   /** Sets the versions that are pinned (F5), from the next tick on. */
   public void setPins(List<Long> versions) {
     pins = versions;
@@ -390,7 +400,7 @@ public final class ProxySession {
     }
 
     if (reply.standing() == TickReply.Standing.LIVE) {
-      advance(reply, number);
+      advance(reply, number, loop.nowNanos() - lane.ageNanos(number));
     } else {
       reopen(reply);
     }
@@ -404,7 +414,7 @@ public final class ProxySession {
     }
   }
 
-  private void advance(TickReply reply, long number) {
+  private void advance(TickReply reply, long number, long sentAtNanos) {
     session = reply.session();
     time = reply.time();
     answeredAtNanos = loop.nowNanos();
@@ -418,13 +428,15 @@ public final class ProxySession {
       if (image.catalog().fenceVersion() != latest.image().catalog().fenceVersion()) {
         fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       }
-      latest =
+      ReadVersion next =
           new ReadVersion(
               reply.version(),
               session,
               image,
               latest.decisions().with(reply.decisions()),
               reply.slowProxies());
+      watcher.accept(next, sentAtNanos);
+      latest = next;
     }
     ReadVersion current = latest;
     if (!Tick.isForVersion(reply.number())) {

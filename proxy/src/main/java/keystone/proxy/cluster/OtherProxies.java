@@ -1,6 +1,5 @@
 package keystone.proxy.cluster;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import keystone.runtime.Fiber;
@@ -15,6 +14,15 @@ public record OtherProxies(DirectoryHub hub) {
         .answerWith(question -> Fiber.submit(hub.home(), () -> answers.apply(question)));
   }
 
+  /** Call it once, at home or before that has work. */
+  public Absences watchAbsences(Runnable onLateReturn) {
+    Absences absences = new Absences(onLateReturn);
+    hub.session()
+        .tellOfVersions((version, askedAtNanos) ->
+            absences.follow(version, askedAtNanos, hub.home().nowNanos()));
+    return absences;
+  }
+
   /** Empty until the directory has listed this proxy. */
   public String ownAddress() {
     return hub.latestImage().knownProxies().stream()
@@ -22,13 +30,6 @@ public record OtherProxies(DirectoryHub hub) {
         .map(proxy -> proxy.address().toString())
         .findAny()
         .orElse("");
-  }
-
-  public List<KnownProxy> all() {
-    return hub.latestImage().knownProxies().stream()
-        .filter(proxy ->
-            proxy.standing() != KnownProxy.Standing.GONE && proxy.session() != hub.sessionId())
-        .toList();
   }
 
   /** The answer fails as unavailable if it does not come soon. */

@@ -19,9 +19,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.proxy.access.UserSet;
+import keystone.proxy.cluster.Absences;
 import keystone.proxy.cluster.OtherProxies;
 import keystone.proxy.packstream.PackStreamReader;
 import keystone.proxy.packstream.PackStreamWriter;
@@ -72,10 +74,12 @@ public final class Activity {
       new AtomicReference<>(CompletableFuture.completedFuture(true));
   private final Loop home;
   private final OtherProxies others;
+  private final Absences absences;
 
   public Activity(Loop home, OtherProxies others) {
     this.home = home;
     this.others = others;
+    this.absences = others.watchAbsences(this::endForgotten);
     others.answerWith(this::answer);
   }
 
@@ -92,7 +96,9 @@ public final class Activity {
     Map<String, OpenTransaction> found = new LinkedHashMap<>();
     ownTransactions(users).forEach(open -> found.put(open.id(), open));
     Map<KnownProxy, String> cursors = new LinkedHashMap<>();
-    others.all().forEach(proxy -> cursors.put(proxy, ""));
+    Absences.Census census = absences.census(home.nowNanos());
+    census.requireNoneMissing();
+    census.present().forEach(proxy -> cursors.put(proxy, ""));
     while (!cursors.isEmpty()) {
       Answers answers =
           ask(
@@ -125,9 +131,10 @@ public final class Activity {
     if (roster.terminate(id, users)) {
       return true;
     }
+    Absences.Census census = absences.census(home.nowNanos());
     Answers answers =
         ask(
-            others.all(),
+            census.present(),
             _ ->
                 List.of(
                     TERMINATE, users.others(), users.exceptions(), Strings.cut(id, MAX_FIELD_SIZE)),
@@ -135,6 +142,7 @@ public final class Activity {
     boolean found = answers.rows().findAny().isPresent();
     if (!found) {
       answers.requireWhole();
+      census.requireNoneMissing();
     }
     return found;
   }
@@ -142,12 +150,23 @@ public final class Activity {
   /** One team's, or with null all, the costliest first. */
   List<StatementCost> costsOf(@Nullable String team, Lifeline lifeline) {
     Answers answers =
-        ask(others.all(), _ -> Arrays.<@Nullable Object>asList(COSTS, team), lifeline)
+        ask(
+                absences.census(home.nowNanos()).present(),
+                _ -> Arrays.<@Nullable Object>asList(COSTS, team),
+                lifeline)
             .requireWhole();
     return StatementCost.sum(
         Stream.concat(
             costs.list(team, lifeline.loop().epochMillis()).stream(),
             answers.rows().map(StatementCost::of)));
+  }
+
+  private void endForgotten() {
+    roster.terminateOlderThan(
+        Absences.LIMIT_NANOS,
+        new KeystoneException(
+            ErrorCode.UNAVAILABLE,
+            "The proxy was out of touch with the cluster for too long. Nothing was applied; retry"));
   }
 
   private Stream<OpenTransaction> ownTransactions(UserSet users) {

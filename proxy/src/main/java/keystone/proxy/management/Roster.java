@@ -93,6 +93,16 @@ public final class Roster {
         .isEmpty();
   }
 
+  /** It does not wait, and so needs no fiber. */
+  void terminateOlderThan(long nanos, KeystoneException reason) {
+    for (Page page : pages) {
+      page.loop.execute(() ->
+          List.copyOf(page.open.values()).stream()
+              .filter(open -> open.describe("").elapsedNanos() >= nanos)
+              .forEach(open -> open.terminate(reason)));
+    }
+  }
+
   private <T> List<T> collect(Function<Page, List<T>> onItsLoop) {
     List<T> all = new ArrayList<>();
     for (Page page : pages) {

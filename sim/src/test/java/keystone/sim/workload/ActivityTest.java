@@ -2,12 +2,17 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import keystone.sim.cluster.Machine;
 import keystone.wire.directory.ProxyMail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Proxy 0 is asked about what runs on proxy 1. */
 final class ActivityTest {
+  private static final String COUNT_ANAS =
+      "SHOW TRANSACTIONS YIELD username WHERE username = 'ana' RETURN count(*)";
+
   private final CalmCluster cluster = new CalmCluster(2);
 
   @BeforeEach
@@ -52,14 +57,45 @@ final class ActivityTest {
   }
 
   @Test
+  void norIsOneThatTheDirectoryHasGivenUpWhileTheyCanStillCommit() {
+    OpenTransaction open = pauseProxyOfOpenTransaction(Duration.ofSeconds(15));
+
+    assertThat(as("root", COUNT_ANAS)).startsWith("UNAVAILABLE").contains("proxy-1");
+    assertThat(as("root", "TERMINATE TRANSACTION 'any'")).startsWith("UNAVAILABLE");
+    cluster.cluster.proxies().getLast().resume();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[1]");
+    assertThat(open.commit()).isEqualTo("ok");
+  }
+
+  @Test
+  void aTransactionThatWasLeftOutCannotCommit() {
+    OpenTransaction open = pauseProxyOfOpenTransaction(Duration.ofSeconds(24));
+
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+    cluster.cluster.proxies().getLast().resume();
+    assertThat(open.commit()).startsWith("UNAVAILABLE").contains("out of touch");
+    assertThat(cluster.run(1, cluster.identityOf("ana"), "MATCH (n:Note) RETURN count(n)"))
+        .isEqualTo("[0]");
+  }
+
+  @Test
+  void aProxyThatHasShutDownIsNotMissed() {
+    Machine proxy = cluster.cluster.proxies().getLast();
+    proxy.stop();
+    cluster.runUntil(() -> !proxy.isRunning());
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+  }
+
+  @Test
   void allOfAProxysTransactionsShowThoughTheyTakeSeveralAnswers() {
     for (int i = 0; i < 300; i++) {
       new OpenTransaction(cluster, 1, cluster.identityOf("ana"))
           .run("RETURN 1 AS " + "n".repeat(1_900));
     }
-    assertThat(
-            as("root", "SHOW TRANSACTIONS YIELD username WHERE username = 'ana' RETURN count(*)"))
-        .isEqualTo("[300]");
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[300]");
   }
 
   @Test
@@ -71,6 +107,14 @@ final class ActivityTest {
         "CALL keystone.costliestStatements() YIELD team, statement, calls WHERE statement = 'RETURN ?' RETURN team, calls ORDER BY team";
     assertThat(as("root", costs)).isEqualTo("[ana, 3][bo, 2]");
     assertThat(as("bo", costs)).isEqualTo("[bo, 2]");
+  }
+
+  private OpenTransaction pauseProxyOfOpenTransaction(Duration pause) {
+    OpenTransaction open = new OpenTransaction(cluster, 1, cluster.identityOf("ana"));
+    open.run("CREATE (:Note)");
+    cluster.cluster.proxies().getLast().pause();
+    cluster.simulation.runFor(pause);
+    return open;
   }
 
   private String as(String user, String statement) {

@@ -1,0 +1,88 @@
+package keystone.proxy.cluster;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keystone.directory.client.ReadVersion;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.proxy.waiting.Lifeline;
+import keystone.wire.Address;
+import keystone.wire.directory.KnownProxy;
+import keystone.wire.directory.KnownProxy.Standing;
+
+/**
+ * Whether a proxy that the directory has given up still has transactions (W18). Nobody can tell a
+ * pause from a death, so both sides go by one limit: the others count it as missing for that long,
+ * and it ends its transactions if it comes back any later.
+ */
+public final class Absences {
+  public static final long LIMIT_NANOS = Lifeline.PATIENCE_NANOS;
+
+  private final Runnable onLateReturn;
+  private final Map<Address, Long> missedAtNanos = new LinkedHashMap<>();
+  private List<KnownProxy> known = List.of();
+  private long session;
+  private long liveAtNanos;
+
+  /** The other proxies. The missing ones may yet come back with their transactions. */
+  public record Census(List<KnownProxy> present, List<Address> missing) {
+    public void requireNoneMissing() {
+      if (!missing.isEmpty()) {
+        throw new KeystoneException(
+            ErrorCode.UNAVAILABLE,
+            "The proxy at %s has fallen silent, and may still have transactions"
+                .formatted(missing.getFirst()));
+      }
+    }
+  }
+
+  Absences(Runnable onLateReturn) {
+    this.onLateReturn = onLateReturn;
+  }
+
+  /** Any thread may ask. */
+  public synchronized Census census(long nowNanos) {
+    forgetOld(nowNanos);
+    return new Census(
+        known.stream()
+            .filter(proxy -> proxy.standing() != Standing.GONE && proxy.session() != session)
+            .toList(),
+        List.copyOf(missedAtNanos.keySet()));
+  }
+
+  /** Takes each version on the session's loop, with the time at which it was asked for. */
+  synchronized void follow(ReadVersion version, long askedAtNanos, long nowNanos) {
+    if (version.session() != session) {
+      if (session != 0 && nowNanos - liveAtNanos >= LIMIT_NANOS) {
+        onLateReturn.run();
+      }
+      session = version.session();
+      liveAtNanos = askedAtNanos;
+    }
+    liveAtNanos += Math.max(0, askedAtNanos - liveAtNanos);
+    if (!version.image().knownProxies().equals(known)) {
+      compare(version.image().knownProxies(), nowNanos);
+    }
+  }
+
+  private void compare(List<KnownProxy> next, long nowNanos) {
+    Set<Address> present =
+        next.stream()
+            .filter(proxy -> proxy.standing() != Standing.GONE)
+            .map(KnownProxy::address)
+            .collect(toSet());
+    KnownProxy.addresses(known, Standing.SERVING)
+        .forEach(each -> missedAtNanos.put(each, nowNanos));
+    missedAtNanos.keySet().removeAll(present);
+    forgetOld(nowNanos);
+    known = next;
+  }
+
+  private void forgetOld(long nowNanos) {
+    missedAtNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos >= LIMIT_NANOS);
+  }
+}
