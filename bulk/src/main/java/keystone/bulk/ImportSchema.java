@@ -29,8 +29,13 @@ public interface ImportSchema {
     return catalog;
   }
 
-  /** Makes all of it the cluster's for good. It comes behind the fence, just before the commit. */
-  default void publish() {}
+  /**
+   * Makes all of it the cluster's for good, or else returns what {@link #changeIn} does. It comes
+   * behind the fence, just before the commit.
+   */
+  default Optional<String> publish() {
+    return Optional.empty();
+  }
 
   /** Gives up whatever has been prepared and not published. */
   default void release() {}

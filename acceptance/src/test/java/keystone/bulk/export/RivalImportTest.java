@@ -2,10 +2,10 @@ package keystone.bulk.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,15 +20,19 @@ import keystone.blob.s3.S3BlobStore;
 import keystone.blob.s3.S3Settings;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportRequest;
+import keystone.bulk.ImportSchema;
+import keystone.bulk.ImportTarget;
 import keystone.bulk.Progress;
+import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.crew.Share;
+import keystone.bulk.load.Importer;
 import keystone.bulk.mapping.ColumnOptions;
 import keystone.bulk.table.ReadOptions;
+import keystone.model.catalog.Catalog;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,25 +111,83 @@ final class RivalImportTest {
   }
 
   @Test
-  @Tag("known-issue")
   void evenJustBeforeItIsPublished() throws IOException {
-    ExportManifest manifest = ExportManifest.read(folder.resolve("export"), false);
-    try (ClusterSession session = new ClusterSession(CLUSTER.addressesOf("directory"))) {
-      SchemaImport schema =
+    ExportManifest manifest = manifest();
+    Progress silent = onEachStep(_ -> {});
+    try (BlobStore blobs = openBucket();
+        ClusterSession session = new ClusterSession(CLUSTER.addressesOf("directory"))) {
+      ImportTarget target = new ExportImportTarget(session, manifest);
+      ImportSchema real =
           new SchemaImport(
-              session,
-              new SchemaPlanner(manifest.schema(), name -> name),
-              new ExportImportTarget(session, manifest),
-              onEachStep(_ -> {}));
-      schema.prepare();
-      CLUSTER.query("CREATE INDEX mails FOR (n:Other) ON (n.mail)");
-      Throwable failure = catchThrowable(schema::publish);
-      schema.release();
-      assumeFalse(
-          String.valueOf(failure).contains("'mails' already exists"),
-          "Known issue: a tentative constraint cannot be published under another name");
+              session, new SchemaPlanner(manifest.schema(), name -> name), target, silent);
+      InvocationHandler withRival =
+          (_, method, arguments) -> {
+            if (method.getName().equals("publish")) {
+              CLUSTER.query("CREATE INDEX mails IF NOT EXISTS FOR (n:Other) ON (n.mail)");
+            }
+            return method.invoke(real, arguments);
+          };
+      Object schema =
+          Proxy.newProxyInstance(
+              ImportSchema.class.getClassLoader(), new Class<?>[] {ImportSchema.class}, withRival);
+      Importer.run(requestFor(manifest), target, (ImportSchema) schema, blobs, silent);
     }
+
     assertThat(indexes()).containsOnly("mails", "mails_2", "sums", "unused");
+    assertImportedMailIsTaken();
+  }
+
+  @Test
+  void soDoesAKey() {
+    try (ClusterSession session = new ClusterSession(CLUSTER.addressesOf("directory"))) {
+      ImportTarget target =
+          new ClusterImportTarget(session) {
+            @Override
+            protected Catalog.Key usualKey(int label, int property, Catalog seen) {
+              CLUSTER.query("CREATE INDEX mails IF NOT EXISTS FOR (n:Other) ON (n.mail)");
+              return new Catalog.Key("mails", label, property);
+            }
+          };
+      Catalog catalog = target.defineNames(List.of("Keyed"), List.of(), List.of("mail"));
+      int label = catalog.labels().token("Keyed");
+      target.fence(new int[] {label}, new int[0]);
+      target.declareKey(label, catalog.properties().token("mail"));
+      target.unfence();
+    }
+
+    assertThat(indexes()).containsOnly("mails", "mails_2");
+  }
+
+  @Test
+  void aClientsOtherRetentionOutlastsAFailedImport() {
+    assertThatThrownBy(() ->
+            importAround(() -> {
+              retainForLonger();
+              throw new BulkException("injected");
+            }))
+        .hasMessageContaining("injected");
+
+    assertRetainedForLonger();
+  }
+
+  @Test
+  void andOneThatSucceeds() throws IOException {
+    importAround(RivalImportTest::retainForLonger);
+
+    assertRetainedForLonger();
+    assertImportedMailIsTaken();
+  }
+
+  private static void retainForLonger() {
+    CLUSTER.query("CALL keystone.setRetention('PAID', 'at', duration('P30D'))");
+  }
+
+  private static void assertRetainedForLonger() {
+    assertThat(CLUSTER.query("CALL keystone.retentions() YIELD retention RETURN retention.days"))
+        .map(row -> row.get(0).asLong())
+        .containsExactly(30L);
+    assertThatThrownBy(() -> CLUSTER.query("CREATE ()-[:PAID {at: 'no time'}]->()"))
+        .hasMessageContaining("can never expire");
   }
 
   private static Progress onEachStep(Consumer<String> action) {
@@ -171,24 +233,34 @@ final class RivalImportTest {
             rival.run();
           }
         });
-    ExportManifest manifest = ExportManifest.read(folder.resolve("export"), false);
-    ImportRequest request =
-        new ImportRequest(
-            manifest.vertices(),
-            manifest.edges(),
-            ReadOptions.EXPORT,
-            new ColumnOptions(Map.of(), Map.of(), null),
-            false,
-            Share.WHOLE,
-            folder,
-            2,
-            64 << 20);
-    List<URI> endpoints =
-        CLUSTER.addressesOf("blob").stream().map(blob -> URI.create("http://" + blob)).toList();
-    try (BlobStore blobs = S3BlobStore.open(S3Settings.local(endpoints));
+    ExportManifest manifest = manifest();
+    try (BlobStore blobs = openBucket();
         ClusterSession session = new ClusterSession(CLUSTER.addressesOf("directory"))) {
-      new ExportImporter(manifest, true).run(request, session, blobs, progress);
+      new ExportImporter(manifest, true).run(requestFor(manifest), session, blobs, progress);
     }
     assertThat(due).isFalse();
+  }
+
+  private static ExportManifest manifest() throws IOException {
+    return ExportManifest.read(folder.resolve("export"), false);
+  }
+
+  private static ImportRequest requestFor(ExportManifest manifest) {
+    return new ImportRequest(
+        manifest.vertices(),
+        manifest.edges(),
+        ReadOptions.EXPORT,
+        new ColumnOptions(Map.of(), Map.of(), null),
+        false,
+        Share.WHOLE,
+        folder,
+        2,
+        64 << 20);
+  }
+
+  private static BlobStore openBucket() {
+    List<URI> endpoints =
+        CLUSTER.addressesOf("blob").stream().map(blob -> URI.create("http://" + blob)).toList();
+    return S3BlobStore.open(S3Settings.local(endpoints));
   }
 }

@@ -171,7 +171,15 @@ public class ClusterImportTarget implements ImportTarget {
     Catalog.Key key =
         new Catalog.Key(
             freeName(usual.name(), takenNames(catalog)), label, property, usual.saysKey());
-    session.run(cluster -> cluster.declareKey(heldFence(), key));
+    try {
+      session.run(cluster -> cluster.declareKey(heldFence(), key));
+    } catch (KeystoneException e) {
+      if (e.code() != ErrorCode.SCHEMA_RULE_EXISTS || !takenNames(catalog()).contains(key.name())) {
+        throw e;
+      }
+      // A client has just taken the name.
+      declareKey(label, property);
+    }
   }
 
   /** The key to declare, unless its name is taken. */

@@ -87,11 +87,16 @@ final class SchemaImport implements ImportSchema {
   }
 
   @Override
-  public void publish() {
+  public Optional<String> publish() {
     for (int count = 1; ; count++) {
       try {
-        publishWhatIsMissing();
-        return;
+        long seenVersion = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
+        Catalog catalog = target.catalog();
+        Optional<String> change = changeIn(catalog);
+        if (change.isEmpty()) {
+          publishWhatIsMissing(catalog, seenVersion);
+        }
+        return change;
       } catch (KeystoneException e) {
         boolean byRival =
             e.code() == ErrorCode.CONFLICT || e.code() == ErrorCode.SCHEMA_RULE_EXISTS;
@@ -144,9 +149,7 @@ final class SchemaImport implements ImportSchema {
     }
   }
 
-  private void publishWhatIsMissing() {
-    long seenVersion = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
-    Catalog catalog = target.catalog();
+  private void publishWhatIsMissing(Catalog catalog, long seenVersion) {
     SchemaPlanner.Plan plan = planner.plan(catalog);
     List<SessionCommand> changes = new ArrayList<>();
     for (int id : heldIds) {

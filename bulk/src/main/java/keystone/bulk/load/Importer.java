@@ -3,6 +3,7 @@ package keystone.bulk.load;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,14 +181,13 @@ public final class Importer {
             crew.numbers(uploads.storedBytes()).sum());
     progress.update("Attaching", 0);
     workers.onEach(buckets::discard);
+    uploads.complete();
     // The fence does not keep clients from taking a name.
-    readings.restartIfAny(schema.changeIn(target.catalog()));
-    uploads.attach(() -> {
-      schema.publish();
-      labels
-          .undeclaredKeys()
-          .forEach((label, key) -> target.declareKey(names.label(label), names.property(key)));
-    });
+    readings.restartIfAny(crew.leads() ? schema.publish() : Optional.empty());
+    uploads.attach(() ->
+        labels
+            .undeclaredKeys()
+            .forEach((label, key) -> target.declareKey(names.label(label), names.property(key))));
     return summary;
   }
 

@@ -86,15 +86,20 @@ public final class Uploads {
     }
   }
 
+  /** Returns once the whole crew's segments are durable. Every member calls. */
+  public synchronized void complete() {
+    drain();
+    throwIfFailed();
+    target.requireStored(blobs, attachments);
+    crew.exchange(new byte[0]);
+  }
+
   /**
-   * Attaches the segments of the whole crew, once they are durable. Every member calls.
+   * Attaches the segments of the whole crew, which must be {@link #complete}. Every member calls.
    *
    * @param first run by the leader, just before the commit
    */
   public synchronized void attach(Runnable first) {
-    drain();
-    throwIfFailed();
-    target.requireStored(blobs, attachments);
     ByteWriter own = new ByteWriter();
     own.writeLevel(ActiveLevel.OF_THIS_PROCESS.number());
     ChangeCodec.writeAll(own, attachments);
