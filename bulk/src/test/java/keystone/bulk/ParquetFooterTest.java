@@ -60,6 +60,13 @@ final class ParquetFooterTest extends ImportFixture {
   }
 
   @Test
+  void aFoldersValueWithACommaIsText() throws IOException {
+    nodes("A=" + copy("range-index", "n=1%2C000/0.parquet"));
+    load();
+    assertThat(cluster.graph()).contains("A(id=10){n='1,000', rank=30}");
+  }
+
+  @Test
   void partsThatListEqualFilesOfOtherFoldersLoadNothing() throws IOException {
     List<String> files = new ArrayList<>();
     for (int day = 1; day <= 8; day++) {
