@@ -22,7 +22,9 @@ public final class BlobException extends RuntimeException {
     /** The store cannot be reached, or failed inside. */
     UNAVAILABLE,
     /** The store will not do this: wrong credentials, no such bucket, a bad name. */
-    REJECTED
+    REJECTED,
+    /** The store has been silent for as long as a command waits. */
+    GIVEN_UP
   }
 
   private final Kind kind;
@@ -72,6 +74,11 @@ public final class BlobException extends RuntimeException {
   /** Whether the store says that the bytes are not there. */
   public boolean isLoss() {
     return kind == Kind.MISSING || kind == Kind.TRUNCATED;
+  }
+
+  /** Whether it leaves open that the store is out of service. */
+  public boolean isSilence() {
+    return kind == Kind.UNAVAILABLE || kind == Kind.TIMED_OUT;
   }
 
   /** Whether the same request may succeed later. */

@@ -66,8 +66,10 @@ public interface BlobStore extends AutoCloseable {
    * Names an object that no other endpoint has, by which connections are to recognize this one
    * (B10). Call it on the store of one of the {@link #endpoints}. It holds for the whole store too.
    * Null ends that.
+   *
+   * @param seen whether the caller has found it there. Otherwise it counts once it has been read
    */
-  default void recognizeBy(@Nullable String name) {}
+  default void recognizeBy(@Nullable String name, boolean seen) {}
 
   /** The servers that hold the objects, in order. */
   default List<Endpoint> endpoints() {

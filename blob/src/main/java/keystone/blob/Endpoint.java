@@ -2,6 +2,7 @@ package keystone.blob;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 
 /**
@@ -21,6 +22,13 @@ public record Endpoint(String bucket, String address, BlobStore store) {
     CRC32C hash = new CRC32C();
     hash.update(name.getBytes(UTF_8));
     return (int) ((hash.getValue() * count) >>> 32);
+  }
+
+  /** Makes a small read. That there is no such object is as good an answer as any. */
+  public CompletableFuture<Boolean> answersWithin(long millis) {
+    return store
+        .get("probe", 0, 1, new Urgency(Priority.LOOKUP, millis))
+        .handle((_, failure) -> failure == null || !BlobException.of(failure).isSilence());
   }
 
   @Override

@@ -3,6 +3,7 @@ package keystone.blob;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A layer over another store, which passes on whatever it does not override. */
 public class ForwardingBlobStore implements BlobStore {
@@ -45,6 +46,11 @@ public class ForwardingBlobStore implements BlobStore {
   @Override
   public BlobStore origin() {
     return below.origin();
+  }
+
+  @Override
+  public void recognizeBy(@Nullable String name, boolean seen) {
+    below.recognizeBy(name, seen);
   }
 
   @Override

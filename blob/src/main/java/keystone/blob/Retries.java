@@ -42,8 +42,13 @@ public final class Retries {
         });
   }
 
+  /** How long to wait after an attempt has failed. They count from 1. */
+  public static long pauseMillis(int attempt) {
+    return ThreadLocalRandom.current().nextLong(10L << attempt, 20L << attempt);
+  }
+
   private static CompletableFuture<?> backOff(int attempt) {
-    long pauseMillis = ThreadLocalRandom.current().nextLong(10L << attempt, 20L << attempt);
-    return new CompletableFuture<Boolean>().completeOnTimeout(true, pauseMillis, MILLISECONDS);
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, pauseMillis(attempt), MILLISECONDS);
   }
 }

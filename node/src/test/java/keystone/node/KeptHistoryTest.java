@@ -207,7 +207,27 @@ final class KeptHistoryTest {
 
   @Test
   void theStoreIsAlsoAskedWhatItKeepsOfInheritedObjects() {
-    String oldVersion = EARLIER.jobPrefix(0, 1, 1, 7) + "0.seg";
+    String oldVersion = keepUnlisted();
+    apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
+
+    assertThat(erase().kept()).containsExactly(oldVersion);
+  }
+
+  @Test
+  void andOfThePartsThatAKilledRestoreHasUploaded() {
+    String parts = keepUnlisted();
+    assertThat(erase().kept()).isEmpty();
+
+    put("history/restores/%016x/0".formatted(EARLIER.clusterId()));
+
+    assertThat(erase().kept()).containsExactly(parts);
+  }
+
+  /**
+   * Returns a name in another cluster's folder, under which the store keeps what no listing shows.
+   */
+  private String keepUnlisted() {
+    String name = EARLIER.jobPrefix(0, 1, 1, 7) + "0.seg";
     for (SimCluster.Machine machine : cluster.machines) {
       machine.blobLayers =
           (store, _) ->
@@ -220,15 +240,13 @@ final class KeptHistoryTest {
                 @Override
                 public CompletableFuture<BucketResidue> residue(Predicate<String> isData) {
                   return CompletableFuture.completedFuture(
-                      new BucketResidue(Stream.of(oldVersion).filter(isData).toList(), List.of()));
+                      new BucketResidue(Stream.of(name).filter(isData).toList(), List.of()));
                 }
               };
       machine.restart();
     }
     cluster.settle();
-    apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
-
-    assertThat(erase().kept()).containsExactly(oldVersion);
+    return name;
   }
 
   private HistoryLayout ownHistory() {

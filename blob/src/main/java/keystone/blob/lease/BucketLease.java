@@ -64,7 +64,7 @@ public final class BucketLease implements WriteGuard {
     List<Endpoint> paced = new ArrayList<>();
     for (Endpoint endpoint : blobs.endpoints()) {
       int position = stores.size();
-      endpoint.store().recognizeBy(Markers.markerName(clusterId, position));
+      endpoint.store().recognizeBy(Markers.markerName(clusterId, position), false);
       // Markers and barriers are written there, each right after a reading.
       endpoint.store().guardWrites(_ -> onLoop(() -> reinspectForRecords(position)));
       stores.add(new PacedStore(endpoint.store(), loop, terms));

@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keystone.blob.BlobException;
+import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
@@ -71,6 +72,26 @@ public final class Markers {
                 .mapToInt(name -> Integer.parseInt(name.group(1)))
                 .max()
                 .orElse(0));
+  }
+
+  /**
+   * Has connections recognize each endpoint that has its marker, for a process without a lease
+   * (B10). The future gives those that have only another endpoint's.
+   */
+  public CompletableFuture<List<Endpoint>> recognizeEndpoints() {
+    return onEach(at -> store(at).list(folder + "claim-").thenApply(found -> recognize(at, found)))
+        .thenApply(each -> each.stream().flatMap(Optional::stream).toList());
+  }
+
+  private Optional<Endpoint> recognize(int position, List<BlobInfo> listing) {
+    List<String> names = listing.stream().map(BlobInfo::name).toList();
+    if (names.contains(markerName(position))) {
+      store(position).recognizeBy(markerName(position), true);
+      return Optional.empty();
+    }
+    return IntStream.range(0, endpoints.size()).mapToObj(this::markerName).anyMatch(names::contains)
+        ? Optional.of(endpoints.get(position))
+        : Optional.empty();
   }
 
   /** Compares every marker with an owner record. The future does not fail. */

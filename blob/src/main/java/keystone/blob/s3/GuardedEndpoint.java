@@ -106,7 +106,6 @@ final class GuardedEndpoint {
   }
 
   static boolean isSilence(@Nullable Throwable failure) {
-    BlobException.Kind kind = failure == null ? null : BlobException.of(failure).kind();
-    return kind == BlobException.Kind.UNAVAILABLE || kind == BlobException.Kind.TIMED_OUT;
+    return failure != null && BlobException.of(failure).isSilence();
   }
 }

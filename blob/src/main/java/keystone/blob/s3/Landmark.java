@@ -16,8 +16,8 @@ final class Landmark {
     return name;
   }
 
-  synchronized void propose(@Nullable String object) {
-    found = found && Objects.equals(object, name);
+  synchronized void propose(@Nullable String object, boolean seen) {
+    found = seen || (found && Objects.equals(object, name));
     name = object;
   }
 

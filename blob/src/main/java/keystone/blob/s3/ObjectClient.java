@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
+import keystone.blob.Retries;
 import keystone.blob.lease.Markers;
 import keystone.runtime.Loop;
 import keystone.wire.netty.NettyLoop;
@@ -53,6 +54,9 @@ final class ObjectClient {
 
   /** The kernel would otherwise take megabytes at once, and hide how fast they leave. */
   private static final long MAX_UNSENT_BYTES = 4 * SLICE_BYTES;
+
+  /** A throttled read of the landmark is repeated, so that it uses up no attempt of its call. */
+  private static final int MAX_PROOF_REPEATS = 4;
 
   private final NettyLoop loop;
   private final URI endpoint;
@@ -120,6 +124,7 @@ final class ObjectClient {
     /** The read of the landmark, while the current call waits for it. */
     private @Nullable Exchange proof;
 
+    private int repeats;
     private boolean proven;
     private boolean doubted;
     private Loop.Timer timeout = () -> {};
@@ -132,6 +137,7 @@ final class ObjectClient {
     private void begin(Call call, Keys signing, long limitMillis) {
       keys = signing;
       current = call;
+      repeats = 0;
       if (call instanceof SdkCall) {
         call.result.whenCompleteAsync((_, _) -> giveUp(call), loop);
       }
@@ -265,6 +271,7 @@ final class ObjectClient {
       }
       if (message instanceof LastHttpContent) {
         movedAtNanos = loop.nowNanos();
+        noteLandmark(answered);
         proof = asked == null && keepAlive && call.isRead() && call.isDenied() ? newProof() : null;
         if (asked != null) {
           weigh(asked, call, context.channel());
@@ -277,23 +284,15 @@ final class ObjectClient {
       }
     }
 
-    /** Goes on with a call once the landmark has been asked for. Throttling is no evidence (B9). */
+    /** Goes on with a call, unless a landmark that is known to exist has not been given. */
     private void weigh(Exchange asked, Call call, Channel open) {
       end(asked);
-      proven = !asked.result.isCompletedExceptionally();
       doubted = asked.isDenied();
-      if (proven) {
-        landmark.found(asked.name);
-      }
       // The lease must learn of a marker that is really gone.
       boolean readsClaim =
           call instanceof Exchange read && read.isRead() && Markers.isMarkerOrVote(read.name);
-      if (asked.status == 404 && landmark.wasFound() && !readsClaim) {
-        fail(
-            new BlobException(
-                Kind.UNAVAILABLE,
-                "the server that answers for %s lacks %s, so it may be another store"
-                    .formatted(endpoint, asked.name)));
+      if (!proven && landmark.wasFound() && !readsClaim) {
+        holdBack(asked, call, open);
       } else if (call.isRead()) {
         release(open);
         end(call);
@@ -302,6 +301,32 @@ final class ObjectClient {
       } else {
         release(open);
         continueAtSameAddress(call);
+      }
+    }
+
+    private void holdBack(Exchange asked, Call call, Channel open) {
+      BlobException refusal = BlobException.of(asked.result.exceptionNow());
+      if (asked.status == 404) {
+        fail(
+            new BlobException(
+                Kind.UNAVAILABLE,
+                "the server that answers for %s lacks %s, so it may be another store"
+                    .formatted(endpoint, asked.name)));
+      } else if (refusal.kind() == Kind.THROTTLED
+          && keepAlive
+          && !call.isRead()
+          && repeats < MAX_PROOF_REPEATS) {
+        proof = asked.again();
+        loop.schedule(
+            TimeUnit.MILLISECONDS.toNanos(Retries.pauseMillis(++repeats)),
+            () -> {
+              if (call.equals(current)) {
+                write(open, call);
+              }
+            });
+      } else {
+        release(open);
+        call.result.completeExceptionally(refusal);
       }
     }
 
@@ -325,6 +350,17 @@ final class ObjectClient {
 
     private void end(Call call) {
       call.onEnd(errors, storeMillis -> skewMillis = storeMillis - loop.epochMillis());
+    }
+
+    /** Any read of the landmark will do, and one that has been cut to nothing is there too. */
+    private void noteLandmark(Call answered) {
+      if (answered instanceof Exchange read
+          && read.isRead()
+          && (read.isSuccess() || read.status == 416)
+          && (read.equals(proof) || read.name.equals(landmark.name()))) {
+        proven = true;
+        landmark.found(read.name);
+      }
     }
 
     @Override

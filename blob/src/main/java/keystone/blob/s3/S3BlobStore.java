@@ -197,8 +197,8 @@ public final class S3BlobStore implements BlobStore {
   }
 
   @Override
-  public void recognizeBy(@Nullable String name) {
-    landmarks.getFirst().propose(name);
+  public void recognizeBy(@Nullable String name, boolean seen) {
+    landmarks.getFirst().propose(name, seen);
   }
 
   @Override

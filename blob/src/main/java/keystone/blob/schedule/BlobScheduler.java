@@ -1,7 +1,6 @@
 package keystone.blob.schedule;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,13 +36,22 @@ public final class BlobScheduler implements BlobStore {
   private final Dispatcher listings;
 
   public BlobScheduler(BlobStore store, Loop loop) {
+    this(store, loop, true);
+  }
+
+  private BlobScheduler(BlobStore store, Loop loop, boolean avoidsSilent) {
     this.store = store;
     this.loop = loop;
     List<Endpoint> endpoints = store.endpoints();
     byEndpoint =
         endpoints.stream().map(_ -> new Reads(store, new Dispatcher(loop), counts)).toList();
-    silent = new SilentEndpoints(loop, endpoints);
+    silent = new SilentEndpoints(loop, avoidsSilent ? endpoints : List.of());
     listings = new Dispatcher(loop);
+  }
+
+  /** One whose writes wait for a slow endpoint, for a caller that cannot choose other names. */
+  public static BlobScheduler forFixedNames(BlobStore store, Loop loop) {
+    return new BlobScheduler(store, loop, false);
   }
 
   public BlobCounts counts() {
@@ -86,7 +94,8 @@ public final class BlobScheduler implements BlobStore {
 
   @Override
   public BlobUpload upload(String name, Priority priority) {
-    return new Upload(name, store.upload(name, priority), priority);
+    return new QueuedUpload(
+        store.upload(name, priority), (sizeBytes, part) -> write(name, priority, sizeBytes, part));
   }
 
   @Override
@@ -185,41 +194,6 @@ public final class BlobScheduler implements BlobStore {
     @Override
     void refuse(BlobException reason) {
       result.completeExceptionally(reason);
-    }
-  }
-
-  private final class Upload implements BlobUpload {
-    private final String name;
-    private final BlobUpload upload;
-    private final Priority priority;
-    private final List<CompletableFuture<Void>> parts = new ArrayList<>();
-
-    Upload(String name, BlobUpload upload, Priority priority) {
-      this.name = name;
-      this.upload = upload;
-      this.priority = priority;
-    }
-
-    @Override
-    public CompletableFuture<Void> write(ByteBuffer part) {
-      ByteBuffer body = part.slice();
-      parts.add(
-          BlobScheduler.this.write(name, priority, body.remaining(), () -> upload.write(body)));
-      return parts.getLast().copy();
-    }
-
-    @Override
-    public CompletableFuture<Void> finish() {
-      return allParts().thenCompose(_ -> upload.finish());
-    }
-
-    @Override
-    public CompletableFuture<Void> abort() {
-      return allParts().handle((_, _) -> upload).thenCompose(BlobUpload::abort);
-    }
-
-    private CompletableFuture<Void> allParts() {
-      return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
     }
   }
 }

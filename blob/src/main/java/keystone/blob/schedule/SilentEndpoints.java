@@ -11,8 +11,6 @@ import java.util.stream.IntStream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
 import keystone.blob.Endpoint;
-import keystone.blob.Priority;
-import keystone.blob.Urgency;
 import keystone.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,20 +87,12 @@ final class SilentEndpoints {
     return CompletableFuture.allOf(
             positions
                 .mapToObj(at ->
-                    answers(endpoints.get(at)).thenAcceptAsync(did -> found.set(at, !did), loop))
+                    endpoints
+                        .get(at)
+                        .answersWithin(PATIENCE_MILLIS)
+                        .thenAcceptAsync(did -> found.set(at, !did), loop))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> found);
-  }
-
-  /** That there is no such object is as good an answer as any. */
-  private static CompletableFuture<Boolean> answers(Endpoint endpoint) {
-    return endpoint
-        .store()
-        .get("probe", 0, 1, new Urgency(Priority.LOOKUP, PATIENCE_MILLIS))
-        .handle((_, failure) -> {
-          Kind kind = failure == null ? Kind.MISSING : BlobException.of(failure).kind();
-          return kind != Kind.TIMED_OUT && kind != Kind.UNAVAILABLE;
-        });
   }
 
   private void judge(BitSet failed, boolean hasProbed) {

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import keystone.blob.BlobException;
@@ -21,12 +22,15 @@ import keystone.blob.BlobUpload;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.s3.MockServer.Answer;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first of two endpoints' name leads some new connections to the second's server (B10). */
 class SwappedEndpointsTest {
@@ -53,7 +57,7 @@ class SwappedEndpointsTest {
     store = open(URI.create("http://127.0.0.1:" + name.getLocalPort()), wrong.endpoint());
     put(right, MARKER);
     BlobStore first = store.endpoints().getFirst().store();
-    first.recognizeBy(MARKER);
+    first.recognizeBy(MARKER, false);
     first.delete(NAME).join();
     toMislead.set(1);
   }
@@ -125,12 +129,70 @@ class SwappedEndpointsTest {
           request ->
               new MockServer.Answer(
                   200, Map.of("Connection", "close"), MockServer.asS3(request).body());
-      closing.recognizeBy(MARKER);
+      closing.recognizeBy(MARKER, false);
 
       closing.put(NAME, ByteBuffer.allocate(1), Priority.DURABILITY).join();
 
       assertThat(server.begun).containsExactly("GET", "PUT");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503, SlowDown", "500, InternalError", "403, AccessDenied"})
+  void aServerThatWithholdsTheMarkerIsTrustedWithNothing(int status, String code) {
+    try (MockServer server = new MockServer();
+        BlobStore doubtful = open(server.uri())) {
+      server.handler =
+          request ->
+              readsMarker(request) ? Answer.error(status, code) : Answer.error(404, "NoSuchKey");
+      doubtful.recognizeBy(MARKER, true);
+
+      for (CompletableFuture<?> request :
+          List.of(
+              doubtful.put(NAME, ByteBuffer.allocate(1), Priority.DURABILITY),
+              doubtful.delete(NAME),
+              doubtful.list(""),
+              doubtful.get(NAME, 0, 1, Urgency.DURABILITY))) {
+        assertThat(catchThrowable(request::join)).hasMessageContaining(code);
+      }
+      assertThat(server.requests).filteredOn(request -> !readsMarker(request)).hasSize(1);
+    }
+  }
+
+  @Test
+  void throttledReadsOfTheMarkerDoNotUseUpAnUploadsAttempts() {
+    AtomicInteger toThrottle = new AtomicInteger(12);
+    try (MockServer server = new MockServer();
+        BlobStore busy = open(server.uri())) {
+      server.handler =
+          request ->
+              readsMarker(request) && toThrottle.getAndDecrement() > 0
+                  ? Answer.error(503, "SlowDown")
+                  : MockServer.asS3(request);
+      busy.recognizeBy(MARKER, true);
+
+      busy.put(NAME, ByteBuffer.allocate(1), Priority.DURABILITY).join();
+
+      assertThat(server.begun.indexOf("PUT")).isEqualTo(13);
+    }
+  }
+
+  @Test
+  void aPlainReadOfTheMarkerMakesItCount() {
+    toMislead.set(0);
+    try (BlobStore fresh = open(URI.create("http://127.0.0.1:" + name.getLocalPort()))) {
+      fresh.recognizeBy(MARKER, false);
+      fresh.endpoints().getFirst().store().get(MARKER, 0, 1, Urgency.DURABILITY).join();
+      toMislead.set(1);
+
+      fresh.put(NAME, ByteBuffer.allocate(1), Priority.DURABILITY).join();
+    }
+
+    assertThat(dataOf(wrong)).isEmpty();
+  }
+
+  private static boolean readsMarker(MockServer.Request request) {
+    return request.uri().getPath().endsWith(MARKER);
   }
 
   private BlobException.Kind failureToRead(String object) {

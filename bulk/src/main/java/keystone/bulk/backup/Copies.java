@@ -35,7 +35,6 @@ record Copies(BackupFolder folder) {
   static final int WORKERS = 16;
 
   private static final int PIECE_BYTES = 2 << 20;
-  private static final Urgency PATIENT = new Urgency(Priority.DURABILITY, 120_000);
 
   /**
    * Fetches an object's file, checks its pages, syncs it, and only then puts it in place.
@@ -105,7 +104,8 @@ record Copies(BackupFolder folder) {
   static Optional<byte[]> unlessGone(BlobStore blobs, BlobInfo object) {
     return await(
             Markers.found(
-                blobs.get(object.name(), 0, Math.toIntExact(object.sizeBytes()), PATIENT)))
+                blobs.get(
+                    object.name(), 0, Math.toIntExact(object.sizeBytes()), Urgency.DURABILITY)))
         .or(() -> {
           if (find(blobs, object.name()).isPresent()) {
             throw new BulkException(
@@ -121,7 +121,9 @@ record Copies(BackupFolder folder) {
   }
 
   static byte[] piece(BlobStore blobs, String name, long offset, long sizeBytes) {
-    return await(blobs.get(name, offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset), PATIENT));
+    return await(
+        blobs.get(
+            name, offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset), Urgency.DURABILITY));
   }
 
   boolean isWhole(Copy copy) throws IOException {

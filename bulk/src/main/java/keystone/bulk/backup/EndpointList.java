@@ -38,7 +38,7 @@ final class EndpointList implements AutoCloseable {
 
   /** Keeps what an earlier backup through this store has found from deciding the next check. */
   void forget() {
-    endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null));
+    endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null, false));
   }
 
   /** Returns whether the bucket has recorded its list, and throws if that is another. */
@@ -69,7 +69,7 @@ final class EndpointList implements AutoCloseable {
 
   private void recognizeBy(String list) {
     for (int position = 0; position < endpoints.size(); position++) {
-      endpoints.get(position).store().recognizeBy(place(list, position));
+      endpoints.get(position).store().recognizeBy(place(list, position), true);
     }
   }
 

@@ -82,7 +82,7 @@ public final class Restore {
                 segments,
                 count,
                 graph.catalog(),
-                new BlobScheduler(blobs, loops.all().getFirst()),
+                BlobScheduler.forFixedNames(blobs, loops.all().getFirst()),
                 staging);
       }
     }

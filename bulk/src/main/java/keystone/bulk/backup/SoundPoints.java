@@ -9,8 +9,10 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
@@ -36,10 +38,8 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
    * @param target the cluster that is restored into, or 0
    */
   RestorePoint find(PointChoice choice, long target) {
-    try (EndpointList endpoints = new EndpointList(source)) {
-      var _ = endpoints.check();
-    }
-    RestorePoint wanted = Fibers.call(loop, () -> choose(choice, target));
+    recognizeEndpoints(choice, target);
+    RestorePoint wanted = Fibers.call(loop, () -> choose(choice, target, this::noteEarlierStart));
     for (RestorePoint point = wanted; ; ) {
       Optional<String> missing = firstMissing(point.checkpoint().objectSizes());
       if (missing.isEmpty()) {
@@ -59,14 +59,33 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
     }
   }
 
+  /** A listing from another store would be short, and an earlier point pass for the last (B10). */
+  private void recognizeEndpoints(PointChoice choice, long target) {
+    try (EndpointList endpoints = new EndpointList(source)) {
+      if (!endpoints.check()) {
+        Long named = choice.cluster();
+        long cluster =
+            named != null
+                ? named
+                : Fibers.call(loop, () -> choose(choice, target, _ -> {})).layout().clusterId();
+        List<Endpoint> swapped = Copies.await(new Markers(source, cluster).recognizeEndpoints());
+        if (!swapped.isEmpty()) {
+          throw new BulkException(
+              swapped.getFirst()
+                  + " has another endpoint's marker. Check the list and order of its endpoints.");
+        }
+      }
+    }
+  }
+
   /** A running cluster deletes what a listing has shown, and a new listing then lacks it. */
-  private RestorePoint choose(PointChoice choice, long target) {
+  private RestorePoint choose(PointChoice choice, long target, Consumer<String> passedOver) {
     Set<String> losses = new HashSet<>();
     while (true) {
       StoredHistory history = new StoredHistory(source);
       try {
         RestorePoint point = choice.find(history, target);
-        history.passedOver().forEach(this::noteEarlierStart);
+        history.passedOver().forEach(passedOver);
         return point;
       } catch (CompletionException e) {
         if (!BlobException.of(e).isLoss() || !losses.add(String.valueOf(e.getMessage()))) {

@@ -98,6 +98,7 @@ public final class HandOver {
    * @param notice how long the other copy may go on writing after the markers have changed
    */
   public void run(boolean unmarkedToo, Duration notice) throws InterruptedException {
+    var _ = markers.recognizeEndpoints().join();
     List<Optional<Marker>> found = markers.read().join();
     int ownerEpoch = Math.max(ownerRecord.ownerEpoch(), markers.latestOwnerEpoch().join());
     for (int position = 0; position < found.size(); position++) {

@@ -2,7 +2,7 @@ package keystone.cli.admin;
 
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
-import keystone.blob.s3.S3BlobStore;
+import keystone.blob.CommandBlobs;
 import keystone.cli.local.ClusterTarget;
 import keystone.cli.role.BlobOptions;
 import keystone.directory.client.AdminClient;
@@ -38,7 +38,7 @@ final class TakeBucketCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try (NettyLoop loop = new NettyLoop("admin");
-        BlobStore blobs = S3BlobStore.open(blob.settings(target.blobEndpoints()))) {
+        BlobStore blobs = CommandBlobs.forUploading(blob.settings(target.blobEndpoints()))) {
       AdminClient admin = new AdminClient(loop, new NettyNetwork(loop), target.directory());
       new HandOver(admin, blobs).run(unmarked, NodeSettings.withMemory(0).bucketLease());
     }

@@ -8,9 +8,8 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
-import keystone.blob.s3.S3BlobStore;
+import keystone.blob.CommandBlobs;
 import keystone.blob.s3.S3Settings;
-import keystone.blob.schedule.BlobScheduler;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.Backup;
 import keystone.bulk.backup.BackupSummary;
@@ -22,7 +21,6 @@ import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
 import keystone.cli.role.BlobOptions;
-import keystone.wire.netty.NettyLoop;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,16 +73,11 @@ public final class BackupCommand implements Callable<Integer> {
     BucketBackup.Result result;
 
     try (progress;
-        NettyLoop loop = new NettyLoop("blobs");
-        BlobStore source = S3BlobStore.open(blob.settings(cluster.blobEndpoints()), loop);
-        BlobStore target = S3BlobStore.open(settings, loop);
+        BlobStore source = CommandBlobs.forCopying(blob.settings(cluster.blobEndpoints()));
+        BlobStore target = CommandBlobs.forCopying(settings);
         ClusterSession session = new ClusterSession(cluster.directory())) {
       result =
-          BucketBackup.of(
-                  session,
-                  new BlobScheduler(source, loop),
-                  new BlobScheduler(target, loop),
-                  progress)
+          BucketBackup.of(session, source, target, progress)
               .run(bucket.name(), bucket.share(), keep);
     } catch (BulkException e) {
       throw new CommandFailure(
@@ -113,11 +106,10 @@ public final class BackupCommand implements Callable<Integer> {
     ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
     BackupSummary taken;
     try (progress;
-        NettyLoop loop = new NettyLoop("blobs");
-        BlobStore s3 = S3BlobStore.open(blob.settings(cluster.blobEndpoints()), loop);
+        BlobStore blobs = CommandBlobs.forCopying(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
       Instant now = RestoreClock.forBackup(Instant.now(), session);
-      taken = Backup.run(session, new BlobScheduler(s3, loop), path, keep, now, progress);
+      taken = Backup.run(session, blobs, path, keep, now, progress);
     } catch (BulkException e) {
       throw new CommandFailure(e.getMessage() + "\nNo backup was made.", e);
     }

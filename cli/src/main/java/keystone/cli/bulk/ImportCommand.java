@@ -11,7 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.blob.BlobStore;
-import keystone.blob.s3.S3BlobStore;
+import keystone.blob.CommandBlobs;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportRequest;
 import keystone.bulk.ImportSummary;
@@ -154,7 +154,7 @@ public final class ImportCommand implements Callable<Integer> {
   private ImportSummary load(
       ImportRequest request, @Nullable ExportImporter export, ConsoleProgress progress)
       throws IOException {
-    try (BlobStore blobs = S3BlobStore.open(blob.settings(cluster.blobEndpoints()));
+    try (BlobStore blobs = CommandBlobs.forUploading(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
       CommandLease.require(session, blobs);
       return export == null

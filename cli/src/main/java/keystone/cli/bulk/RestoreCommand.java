@@ -9,9 +9,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
-import keystone.blob.s3.S3BlobStore;
+import keystone.blob.CommandBlobs;
 import keystone.blob.s3.S3Settings;
-import keystone.blob.schedule.BlobScheduler;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.BackupSummary;
 import keystone.bulk.backup.HistoryRestore;
@@ -25,7 +24,6 @@ import keystone.cli.local.ClusterTarget;
 import keystone.cli.role.BlobOptions;
 import keystone.store.history.RestorePoint;
 import keystone.wire.history.ChangeFileRef;
-import keystone.wire.netty.NettyLoop;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,12 +78,10 @@ public final class RestoreCommand implements Callable<Integer> {
     S3Settings own = blob.settings(cluster.blobEndpoints());
     RestorePoint point;
     try (progress;
-        NettyLoop loop = new NettyLoop("blobs");
-        BlobStore source = S3BlobStore.open(history.source(own), loop);
-        BlobStore target = S3BlobStore.open(own, loop);
-        HistoryRestore restore =
-            new HistoryRestore(new BlobScheduler(source, loop), choice, progress)) {
-      point = checkOnly ? restore.check() : load(restore, new BlobScheduler(target, loop));
+        BlobStore source = CommandBlobs.forCopying(history.source(own));
+        BlobStore target = CommandBlobs.forCopying(own);
+        HistoryRestore restore = new HistoryRestore(source, choice, progress)) {
+      point = checkOnly ? restore.check() : load(restore, source, target);
     } catch (BulkException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
@@ -106,12 +102,12 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private RestorePoint load(HistoryRestore restore, BlobStore target) {
+  private RestorePoint load(HistoryRestore restore, BlobStore source, BlobStore target) {
     try (ClusterSession session = new ClusterSession(cluster.directory())) {
       return history.inPlace()
           ? restore.inPlace(
               session,
-              other -> HandOver.retire(other, session.ownerRecord(), target),
+              other -> HandOver.retire(other, session.ownerRecord(), source),
               history.unchecked(),
               Instant.now(),
               ignoreBackupTime)
@@ -145,7 +141,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private BackupSummary load(Restore restore) {
-    try (BlobStore blobs = S3BlobStore.open(blob.settings(cluster.blobEndpoints()));
+    try (BlobStore blobs = CommandBlobs.forUploading(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
       return restore.into(session, blobs, Instant.now(), ignoreBackupTime);
     }
