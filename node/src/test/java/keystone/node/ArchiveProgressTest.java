@@ -136,7 +136,21 @@ final class ArchiveProgressTest {
   }
 
   @Test
+  void theArchiveKeepsUpWithAnyRateOfFlushes() {
+    flushingBehindReadsOf(3_000).assertArchivesWithin(8);
+  }
+
+  @Test
   void anEpochsWorkDoesNotGrowWithTheFlushes() {
+    flushingBehindReadsOf(1_000).assertArchivesWithin(4);
+
+    assertThat(readsOfChanges.size()).isGreaterThan(500);
+    assertThat(readsOfChanges.values().stream().filter(reads -> reads > 1).count())
+        .as("spills that were confirmed again")
+        .isLessThan(readsOfChanges.size() / 20);
+  }
+
+  private Watched flushingBehindReadsOf(long millis) {
     SimCluster cluster =
         new SimCluster(
             1,
@@ -145,21 +159,17 @@ final class ArchiveProgressTest {
             SETTINGS,
             machines ->
                 machines.forEach(machine -> {
-                  machine.blobLayers = this::slowToReadChanges;
+                  machine.blobLayers =
+                      (store, process) -> slowToReadChanges(store, process, millis);
                   machine.restart();
                 }));
     Watched watched = new Watched(cluster, 30);
 
     cluster.runFor(12_000);
-
-    watched.assertArchivesWithin(4);
-    assertThat(readsOfChanges.size()).isGreaterThan(500);
-    assertThat(readsOfChanges.values().stream().filter(reads -> reads > 1).count())
-        .as("spills that were confirmed again")
-        .isLessThan(readsOfChanges.size() / 20);
+    return watched;
   }
 
-  private BlobStore slowToReadChanges(BlobStore store, SimProcess process) {
+  private BlobStore slowToReadChanges(BlobStore store, SimProcess process, long millis) {
     return new Origin(store) {
       @Override
       public List<Endpoint> endpoints() {
@@ -173,7 +183,7 @@ final class ArchiveProgressTest {
           return super.get(name, offset, length, urgency);
         }
         readsOfChanges.merge(name, 1, Integer::sum);
-        process.schedule(MILLISECONDS.toNanos(1_000), () -> due.complete(true));
+        process.schedule(MILLISECONDS.toNanos(millis), () -> due.complete(true));
         return due.thenCompose(_ -> super.get(name, offset, length, urgency));
       }
     };
