@@ -14,5 +14,4 @@ patience: one or two waits of 20 s, as for a statement. Which of them gave up wa
 
 **Test.** `SlowImportReadsTest` withholds the nodes' answers for 50 s, and failed before. On real processes at 400 kB/s, the second import now succeeded after 240 s.
 
-**Seen on the way, and not fixed.** At 400 kB/s, the *first* import of 35 MB into 64 partitions failed after about eight minutes, with "did not answer in time", and loaded
-nothing. With `--memory 128m`, which leaves two uploads in flight, it took 94 s. So probably its many uploads each get too little of the link to end in time.
+**Seen on the way.** At 400 kB/s, the *first* import [failed to upload](030-found-commands-confused-slow-and-silent.md).

@@ -23,10 +23,9 @@ which lets sweeps remove misplaced garbage.
 **Cost.** One read of a byte for each connection that uploads, deletes, lists or misses an object. It was not timed.
 
 **A wrong turn.** At first every check of a bucket of backups cleared the object to look for. A later tester showed that this left a restore in place
-unchecked during its replay. Only a backup clears it now. The project has no test of that.
+unchecked during its replay. Only a backup clears it now. `RestoreConnectionsTest` fails without that.
 
-**Limits.** A request goes ahead unchecked if the store throttles that read or fails it, so that throttling does not halve each upload's chances.
-A restore by copy from a cluster's own bucket has no such check on its source. The simulator has no connections to a store, so the broken variant
+**Limits.** At first [some connections went unchecked](030-found-connections-that-went-unchecked.md). The simulator has no connections to a store, so the broken variant
 of B10 is caught by the client's test.
 
 **Test.** `SwappedEndpointsTest`, six of whose cases failed with the check and the second delete taken out. In the tester's script, every node was ready at the first look, after 15 s.

@@ -20,7 +20,7 @@ ended meanwhile, both succeeded, as real processes then showed. Both inherit the
 written its records, and withdraws if it finds a newcomer. Two that get there together may both withdraw.
 
 A later tester killed a restore inside an upload in parts, which no listing shows. So the question about unfinished uploads now covers those
-clusters' folders too. The project has no test of that.
+clusters' folders too. A case of `KeptHistoryTest` fails without that.
 
 **Cost.** An erasure makes two more small listings, and one of the whole bucket while another cluster's restore is unfinished. It takes 30 s more
 when it has such objects to delete. It fails while any restore by copy into the same bucket is under way.

@@ -2,9 +2,9 @@ package keystone.blob.schedule;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.Endpoint;
@@ -20,7 +20,8 @@ final class SilenceWatch {
 
   private final Loop loop;
   private final Endpoint endpoint;
-  private final Set<CompletableFuture<?>> waiting = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<?>> waiting = new LinkedHashMap<>();
+  private long requestCount;
 
   /** Ticks are counted, so that a pause of this process is not held against the store. */
   private volatile int silentSeconds;
@@ -46,11 +47,12 @@ final class SilenceWatch {
   }
 
   void watch(CompletableFuture<?> result) {
-    waiting.add(result);
+    long number = requestCount++;
+    waiting.put(number, result);
     owesAnswer = true;
     result.whenCompleteAsync(
         (_, failure) -> {
-          waiting.remove(result);
+          waiting.remove(number);
           if (failure == null) {
             heard();
           }
@@ -79,7 +81,7 @@ final class SilenceWatch {
     int seconds = silentSeconds + 1;
     silentSeconds = seconds;
     if (hasGivenUp()) {
-      List.copyOf(waiting).forEach(result -> result.completeExceptionally(failure()));
+      List.copyOf(waiting.values()).forEach(result -> result.completeExceptionally(failure()));
     }
     if (seconds > 1) {
       endpoint

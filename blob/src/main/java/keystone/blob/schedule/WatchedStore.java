@@ -58,7 +58,7 @@ public final class WatchedStore extends ForwardingBlobStore {
         return written;
       }
 
-      /** The store below knows nothing of a part that was refused here, and would leave it out. */
+      // The store below knows nothing of a part that was refused here, and would leave it out.
       @Override
       public CompletableFuture<Void> finish() {
         return parts.thenCompose(_ -> send(name, upload::finish));

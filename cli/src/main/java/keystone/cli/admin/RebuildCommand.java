@@ -4,8 +4,7 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
-import keystone.blob.s3.S3BlobStore;
-import keystone.blob.schedule.BlobScheduler;
+import keystone.blob.CommandBlobs;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
 import keystone.bulk.cluster.ClusterSession;
@@ -50,9 +49,8 @@ final class RebuildCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (NettyLoop loop = new NettyLoop("rebuild");
-        BlobStore s3 = S3BlobStore.open(blob.settings(target.blobEndpoints()));
+        BlobStore blobs = CommandBlobs.forCopying(blob.settings(target.blobEndpoints()));
         ClusterSession session = new ClusterSession(target.directory())) {
-      BlobStore blobs = new BlobScheduler(s3, loop);
       CommandLease.require(session, blobs);
       long cluster = session.call(Administration::clusterId);
       NettyNetwork network = new NettyNetwork(loop);
