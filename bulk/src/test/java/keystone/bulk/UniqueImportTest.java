@@ -101,6 +101,32 @@ class UniqueImportTest extends ImportFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"P, 1, true", "P, 3, true", "T, 1, true", "Other, 1, false"})
+  void itWaitsForItsOwnConstraintsThatLackEntriesAfterARebuild(
+      String subject, int processes, boolean waits) throws IOException {
+    parts = processes;
+    cluster.declare(
+        new ConstraintType(ConstraintType.Kind.UNIQUE, subject.equals("T"), List.of()),
+        subject,
+        "n");
+    cluster.moveConstraintsTo(Unique.State.RESTORING);
+    onNote =
+        note -> {
+          if (note.contains("built again")) {
+            assertThat(cluster.fenced).as("a fence, which stops the build").isFalse();
+            cluster.moveConstraintsTo(Unique.State.READY);
+          }
+        };
+    nodes("P=" + file("people.csv", "id,n\n1,7\n2,8\n"));
+    edges("T:P:P=" + file("edges.csv", "from,to,n\n1,2,7\n"));
+
+    load();
+
+    assertThat(cluster.catalog().uniques().getFirst().isReady()).isEqualTo(waits);
+    assertThat(cluster.graph()).hasSize(3);
+  }
+
   private void beforeFirstFence(Runnable rival) {
     cluster.beforeFence =
         () -> {

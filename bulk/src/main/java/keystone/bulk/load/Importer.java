@@ -140,6 +140,7 @@ public final class Importer {
   private ImportSummary load(Names names, Buckets buckets, EdgeTimes times, Problems dangling) {
     int[] usedLabels = labels.names().stream().mapToInt(names::label).toArray();
     if (crew.leads()) {
+      readings.awaitRestored(usedLabels, names.usedTypes());
       target.fence(
           IntStream.concat(
                   IntStream.of(usedLabels),

@@ -2,10 +2,11 @@ package keystone.bulk.load;
 
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportSchema;
 import keystone.bulk.ImportSummary;
@@ -14,6 +15,7 @@ import keystone.bulk.Progress;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.crew.Polling;
 import keystone.bulk.table.BadRows;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 
@@ -82,6 +84,20 @@ final class Readings {
     }
   }
 
+  /**
+   * Waits until the constraints on these labels and types have the entries that a rebuild took from
+   * them (Q5). A fence would stop that work. A later rebuild gives them new ids, and so outdates
+   * the reading.
+   */
+  void awaitRestored(int[] carriers, int[] types) {
+    awaitNone(
+        "Waiting for the constraint %s, which is being built again after a rebuild.",
+        catalog ->
+            Entries.covering(catalog.enforcedUniques(), carriers, types, catalog)
+                .filter(constraint -> constraint.isRestoring() && constraint.type().hasEntries())
+                .findFirst());
+  }
+
   private ImportSummary once(Reading reading) throws IOException {
     brokenIds.clear();
     try {
@@ -120,20 +136,32 @@ final class Readings {
     if (ids.stream().anyMatch(schema::includes)) {
       return true;
     }
+    Catalog settled =
+        awaitNone(
+            "Some rows break the constraint %s, which is unfinished. Waiting to see whether it holds.",
+            catalog ->
+                among(ids, catalog).anyMatch(Unique::isReady)
+                    ? Optional.empty()
+                    : among(ids, catalog).findFirst());
+    return among(ids, settled).findAny().isPresent();
+  }
+
+  private static Stream<Unique> among(Set<Integer> ids, Catalog catalog) {
+    return catalog.enforcedUniques().stream().filter(constraint -> ids.contains(constraint.id()));
+  }
+
+  /** Returns the first catalog in which there is no constraint to wait for. */
+  private Catalog awaitNone(String note, Function<Catalog, Optional<Unique>> awaited) {
     boolean told = false;
     for (Polling polling = new Polling(); ; polling.pause()) {
-      List<Unique> left =
-          target.catalog().enforcedUniques().stream()
-              .filter(constraint -> ids.contains(constraint.id()))
-              .toList();
-      if (left.isEmpty() || left.stream().anyMatch(Unique::isReady)) {
-        return !left.isEmpty();
+      Catalog catalog = target.catalog();
+      Optional<Unique> constraint = awaited.apply(catalog);
+      if (constraint.isEmpty()) {
+        return catalog;
       }
       if (!told) {
         told = true;
-        progress.note(
-            "Some rows break the constraint %s, which is unfinished. Waiting to see whether it holds."
-                .formatted(left.getFirst().name()));
+        progress.note(note.formatted(constraint.get().name()));
       }
       crew.checkAlive();
     }
