@@ -20,10 +20,8 @@ A vertex that a second label hides today was readable at any checkpoint from bef
 rights out with today's names, and where marks can decide, `ReadFilter` also fetches the vertices' marks at the present version. A vertex or
 a property shows only if it does at both. It costs those users a fetch for each chunk of rows, and nobody else anything.
 
-A vertex that got its label and was then deleted has no row today. So each change of a label leaves a record (K13), which costs every such write one
-more small row. Hiding all deleted vertices would have given wrong answers, and a record at each delete would have needed a read. Labels that
-0.3.0 changed have no records. The simulator took their keys for its operations' numbers, and failed 33 of 40 seeds, until it was told to pass
-over the system's records.
+A vertex that got its label and was then deleted has no row today. So [its last labels are recorded](030-c6-last-labels.md) (K13). Hiding all deleted
+vertices would have given wrong answers.
 
 ## Merges
 

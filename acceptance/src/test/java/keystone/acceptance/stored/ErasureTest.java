@@ -17,6 +17,7 @@ import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
+import keystone.model.io.ByteWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,11 +46,16 @@ final class ErasureTest {
       cluster.query(
           """
           MATCH (other:Person {email: 'e1'}) SET other.note = $secret
-          CREATE (p:Person {email: $secret + '@example.com', name: $secret})-[:PAID {memo: $secret}]->(other)
+          CREATE (p:Person:Vip {email: $secret + '@example.com', name: $secret})-[:PAID {memo: $secret}]->(other)
           """,
           names);
       cluster.run("backup", "--to", backups.resolve("before")).succeeded();
+      // The record of its last labels holds its id, which is a digest of its key.
+      ByteWriter id = new ByteWriter();
+      id.writeLong(cluster.query("MATCH (p:Vip) RETURN id(p)").getFirst().get(0).asLong());
+      String idBytes = new String(id.toArray(), ISO_8859_1);
       cluster.query("MATCH (p:Person {name: $secret}) DETACH DELETE p", names);
+      assertThat(filesWith(idBytes, cluster.folder())).isNotEmpty();
       cluster.query("MATCH (p:Person {email: 'e1'}) REMOVE p.note");
       assertThat(filesWith(SECRET, cluster.folder()))
           .anyMatch(file -> file.startsWith("blob"))
@@ -68,6 +74,7 @@ final class ErasureTest {
 
       assertThat(filesWith(SECRET, cluster.folder())).isEmpty();
       assertThat(filesWith(digest, cluster.folder())).isEmpty();
+      assertThat(filesWith(idBytes, cluster.folder())).isEmpty();
       cluster.run("backup", "--to", backups.resolve("after")).succeeded();
       assertThat(filesWith(SECRET, backups.resolve("after"))).isEmpty();
       assertThat(filesWith(KEPT, backups.resolve("after"))).isNotEmpty();

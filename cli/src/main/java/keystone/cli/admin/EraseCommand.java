@@ -12,6 +12,7 @@ import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
 import keystone.directory.client.HistoryErasure;
 import keystone.node.upkeep.ErasurePoll;
+import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.storage.BucketResidue;
@@ -67,6 +68,8 @@ final class EraseCommand implements Callable<Integer> {
         ClusterImage image = cluster.read(_ -> cluster.image());
         skipped.forEach(name -> requireDown(name, image.nodeNamed(name)));
         history.begin();
+        new LastLabelExpiry(cluster)
+            .expireAll(history, () -> waiting("a checkpoint is being taken"));
       });
       long version = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
       ErasurePoll done =

@@ -19,6 +19,7 @@ import keystone.wire.history.HistoryState;
 public final class HistoryErasure {
   private final HistoryClient directory;
   private final Consumer<String> waiting;
+  private long earliestMillis = Long.MAX_VALUE;
 
   /**
    * Makes one that has done nothing.
@@ -54,8 +55,8 @@ public final class HistoryErasure {
   }
 
   /**
-   * Replaces the scheduled checkpoints, once the partitions have been rewritten. Returns how much
-   * history that has cost, if there is any.
+   * Replaces the scheduled checkpoints with one that is after a version. Returns how much history
+   * the erasure has cost, if there is any.
    */
   public Optional<Duration> renew(long version) {
     List<Checkpoint> earlier =
@@ -72,7 +73,8 @@ public final class HistoryErasure {
                 now.state().scheduled().stream()
                     .anyMatch(each -> each.isReady() && each.version() > last.version()));
     earlier.forEach(each -> apply(new HistoryCommand.Drop(each.version(), each.name())));
-    return Optional.of(Duration.ofMillis(ready.timeMillis() - earlier.getFirst().timeMillis()));
+    earliestMillis = Math.min(earliestMillis, earlier.getFirst().timeMillis());
+    return Optional.of(Duration.ofMillis(ready.timeMillis() - earliestMillis));
   }
 
   /** Waits until the history that was given up has left the bucket. */

@@ -90,8 +90,12 @@ public sealed interface ReadSpec {
       implements ReadSpec {
     /** Of every edge, in both directions. */
     public static Expand ofAll(Projection projection) {
+      return ofAll(Limit.NONE, projection);
+    }
+
+    public static Expand ofAll(Limit limit, Projection projection) {
       return new Expand(
-          true, true, new int[0], ANY_LABEL, List.of(), null, null, Limit.NONE, projection);
+          true, true, new int[0], ANY_LABEL, List.of(), null, null, limit, projection);
     }
 
     /** One to which no expiry has been added yet. */

@@ -136,16 +136,7 @@ final class RelabelledVertex {
         isDeciding
             ? Limit.NONE
             : new Limit(commit.spare.left + 2L * passedOver.size() + 2, Limit.ANY_ORDER, false);
-    return new ReadSpec.Expand(
-        true,
-        true,
-        new int[0],
-        ReadSpec.ANY_LABEL,
-        List.of(),
-        null,
-        null,
-        limit,
-        Projection.EVERYTHING);
+    return ReadSpec.Expand.ofAll(limit, Projection.EVERYTHING);
   }
 
   void takeEdges(Rows halves) {

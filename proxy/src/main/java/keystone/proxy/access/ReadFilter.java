@@ -1,9 +1,6 @@
 package keystone.proxy.access;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +20,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.proxy.records.LabelChanges;
+import keystone.proxy.records.FetchedRows;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -195,29 +192,26 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
    * allow (K13).
    */
   IntFunction<@Nullable ReadableProperties> readableToday(VertexColumn vertices) {
-    EntryTable.Reader today = raw.today();
+    RawGraph.Today today = raw.today();
     if (today == null) {
       return _ -> ReadableProperties.ALL;
     }
     IntFunction<@Nullable ReadableProperties> present =
         readableIn(today, vertices, ReadableProperties.ALL);
-    Map<VertexId, PropertyMap> later =
-        LabelChanges.between(
-            raw.storage(), today, decidedByMarks(vertices), graph.decidingMarks(), raw.catalog());
-    Map<VertexId, PropertyMap> last = marksOf(raw.storage(), later.keySet());
-    last.replaceAll((vertex, marks) -> marks.patched(requireNonNull(later.get(vertex))));
+    Map<VertexId, List<PropertyMap>> endings = today.endings().marksOf(decidedByMarks(vertices));
     return row -> {
-      PropertyMap marks = last.get(vertices.get(row));
-      return marks == null
-          ? present.apply(row)
-          : ReadableProperties.inBoth(
-              present.apply(row), graph.ofVertex(vertices.label(row), marks));
+      ReadableProperties readable = present.apply(row);
+      for (PropertyMap marks : endings.getOrDefault(vertices.get(row), List.of())) {
+        readable = ReadableProperties.inBoth(readable, graph.ofVertex(vertices.label(row), marks));
+      }
+      return readable;
     };
   }
 
   private IntFunction<@Nullable ReadableProperties> readableIn(
       EntryTable.Reader version, VertexColumn vertices, @Nullable ReadableProperties ifAbsent) {
-    Map<VertexId, PropertyMap> marks = marksOf(version, decidedByMarks(vertices));
+    Map<VertexId, PropertyMap> marks =
+        FetchedRows.of(version, decidedByMarks(vertices), graph.marks());
     return row -> {
       PropertyMap own =
           graph.label(vertices.label(row)).byMarks()
@@ -235,25 +229,6 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
       }
     }
     return decided;
-  }
-
-  /** Of those that exist. */
-  private Map<VertexId, PropertyMap> marksOf(EntryTable.Reader version, Set<VertexId> vertices) {
-    Map<VertexId, PropertyMap> marks = new HashMap<>();
-    if (vertices.isEmpty()) {
-      return marks;
-    }
-    VertexColumn asked = VertexColumn.of(vertices.toArray(VertexId[]::new));
-    ReadSpec fetch =
-        new ReadSpec.Fetch(List.of(), new Projection(false, false, graph.marks(), false, false));
-    try (Read read = version.open(fetch, ReadInput.of(asked), Guess.NONE)) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        for (int row = 0; row < rows.groupCount(); row++) {
-          marks.put(asked.get(rows.input(row)), marksIn(rows, row));
-        }
-      }
-    }
-    return marks;
   }
 
   /** The marks of a row whose last columns are those of {@link VisibleGraph#marks}. */

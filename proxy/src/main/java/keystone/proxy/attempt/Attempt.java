@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
@@ -41,12 +42,13 @@ import keystone.proxy.read.ReadView;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
-import keystone.proxy.records.LabelChanges;
+import keystone.proxy.records.LastLabels;
 import keystone.proxy.records.StagedDelete;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Batches;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Management;
@@ -123,7 +125,13 @@ public final class Attempt implements Graph {
     this.view = viewOf(snapshot, meter);
     this.present =
         snapshot.isOfCheckpoint()
-            ? new Present(services, catalog, lifeline, today -> viewOf(today, meter))
+            ? new Present(
+                services,
+                snapshot,
+                this::openCommitted,
+                this::charge,
+                lifeline,
+                today -> viewOf(today, meter))
             : null;
     inputs.rewind();
     switch (mode) {
@@ -194,14 +202,21 @@ public final class Attempt implements Graph {
     }
     caller.reviewRights();
     long sizeBytes = writes.sizeBytes();
-    LabelChanges.note(changes, this, services.directory()::latestMillis);
     StagedDelete.cancelFor(changes, this);
     if (key != null) {
       key.markUsed(this, services.directory().latestMillis());
     }
-    List<Change> all = writes.sizeBytes() == sizeBytes ? changes : writes.changes();
+    List<Change> all = withLastLabels(writes.sizeBytes() == sizeBytes ? changes : writes.changes());
     requireFit(all, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
     return all;
+  }
+
+  /** Adds the records of the labels with which these changes delete vertices (K13). */
+  public List<Change> withLastLabels(List<Change> changes) {
+    List<Change.PutVertex> records =
+        new LastLabels(this::openCommitted, catalog, snapshot().version()).recordsFor(changes);
+    records.forEach(record -> charge(Footprint.of(record.properties())));
+    return records.isEmpty() ? changes : Stream.concat(changes.stream(), records.stream()).toList();
   }
 
   /** What each partition is sent of its changes. */
@@ -371,6 +386,14 @@ public final class Attempt implements Graph {
   }
 
   private Read openStored(ReadSpec planned, ReadInput input, Guess guess) {
+    return openUnder(writes, planned, input, guess);
+  }
+
+  private Read openCommitted(ReadSpec planned, ReadInput input, Guess guess) {
+    return openUnder(new WriteSet(), planned, input, guess);
+  }
+
+  private Read openUnder(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {
     ReadSpec spec = planned.withoutExpired(draftCatalog());
     lifeline.check();
 
@@ -378,7 +401,7 @@ public final class Attempt implements Graph {
     if (joinsNewVertex(input)) {
       return Read.of(null);
     }
-    List<Change> own = OwnChanges.narrowedTo(spec, writes.visibleTo(spec, input.vertices()));
+    List<Change> own = OwnChanges.narrowedTo(spec, overlay.visibleTo(spec, input.vertices()));
     requireFit(
         own,
         MAX_READ_CHANGE_BYTES,

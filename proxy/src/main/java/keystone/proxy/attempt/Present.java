@@ -2,11 +2,17 @@ package keystone.proxy.attempt;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import keystone.directory.client.HistoryClient;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.proxy.access.RawGraph;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.read.ReadView;
+import keystone.proxy.records.LaterEndings;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
@@ -16,26 +22,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * The present, for an attempt that reads a checkpoint. Today's labels can hide what it finds there.
  */
-final class Present implements EntryTable.Reader {
+final class Present implements RawGraph.Today {
   /** The checkpoint's, with today's names. */
   final Catalog catalog;
 
   private final GraphServices services;
   private final Lifeline lifeline;
   private final Function<Snapshot, ReadView> viewOf;
+  private final long pastVersion;
+  private final LaterEndings endings;
 
   /** Null until it is read, which few users' rights call for. */
   private @Nullable ReadView view;
 
+  /** Whether the checkpoint is known to have been listed at the view's version. */
+  private boolean wasListed;
+
   Present(
       GraphServices services,
-      Catalog past,
+      Snapshot past,
+      EntryTable.Reader then,
+      LongConsumer charge,
       Lifeline lifeline,
       Function<Snapshot, ReadView> viewOf) {
-    this.catalog = past.withNamesOf(services.directory().latestCatalog());
+    this.catalog = past.catalog().withNamesOf(services.directory().latestCatalog());
     this.services = services;
     this.lifeline = lifeline;
     this.viewOf = viewOf;
+    this.pastVersion = past.version();
+    this.endings = new LaterEndings(then, this, catalog, charge);
+  }
+
+  @Override
+  public LaterEndings endings() {
+    return endings;
   }
 
   @Override
@@ -44,7 +64,17 @@ final class Present implements EntryTable.Reader {
       view = viewOf.apply(services.directory().awaitSnapshot(lifeline));
       view.willOnlyRead();
     }
+    // Its records of endings may go as soon as it is no longer listed.
+    wasListed = wasListed || isListed();
+    if (!wasListed) {
+      throw new KeystoneException(ErrorCode.ARGUMENT, "The checkpoint has ended");
+    }
     return services.reads().open(view, spec, input, List.of());
+  }
+
+  private boolean isListed() {
+    return services.directory().askHistory(HistoryClient::look, lifeline).state().listed().stream()
+        .anyMatch(checkpoint -> checkpoint.version() == pastVersion);
   }
 
   void release() {

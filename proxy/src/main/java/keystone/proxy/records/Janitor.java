@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.runtime.Fiber;
@@ -58,9 +59,15 @@ public final class Janitor {
    * @param job its name, as the subject of a sentence
    */
   public void repeat(String job, long periodNanos, Runnable work) {
+    repeat(job, () -> periodNanos, work);
+  }
+
+  /** The same, with a period that can change. */
+  public void repeat(String job, LongSupplier nextPeriodNanos, Runnable work) {
     AtomicBoolean failing = new AtomicBoolean();
     long failedAtNanos = 0;
     while (true) {
+      long periodNanos = nextPeriodNanos.getAsLong();
       long pauseNanos = failing.get() ? Math.min(periodNanos, RETRY_NANOS) : periodNanos;
       Fiber.sleep(loop.random().nextLong(pauseNanos / 2, pauseNanos * 3 / 2));
       try {

@@ -1,10 +1,9 @@
 package keystone.proxy.records;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -29,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class Records {
   static final int IDEMPOTENCY_KEY = UsedKeys.LABEL;
   static final int STAGED_DELETES = Catalog.FIRST_INTERNAL_LABEL + 1;
-  static final int LABEL_CHANGE = Catalog.FIRST_INTERNAL_LABEL + 2;
+  static final int ENDINGS = Catalog.FIRST_INTERNAL_LABEL + 2;
+  static final int PACKED_ENDINGS = Catalog.FIRST_INTERNAL_LABEL + 3;
 
-  private static final int EXPIRY_BATCH = 4096;
+  static final int EXPIRY_BATCH = 4096;
 
   private static final ReadSpec WHOLE_ROW =
       new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
@@ -46,22 +46,24 @@ final class Records {
     }
   }
 
-  /** Those that exist. */
-  static Map<VertexId, PropertyMap> fetchAll(
-      EntryTable.Reader reader, Collection<VertexId> records) {
-    Map<VertexId, PropertyMap> found = new LinkedHashMap<>();
-    VertexColumn asked = VertexColumn.of(records.toArray(VertexId[]::new));
-    try (Read read =
-        records.isEmpty()
-            ? Read.of(null)
-            : reader.open(WHOLE_ROW, ReadInput.of(asked), Guess.NONE)) {
+  /** Gives the records of a label that pass the filters, some at a time. */
+  static void scan(
+      EntryTable.Reader version, int label, List<Filter> filters, Consumer<List<VertexId>> sink) {
+    ReadSpec scan = new ReadSpec.Scan(label, filters, Limit.NONE, Projection.VERTICES);
+    try (Read read = version.open(scan, ReadInput.NONE, Guess.NONE)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        for (int row = 0; row < rows.groupCount(); row++) {
-          found.put(asked.get(rows.input(row)), rows.wholeRows().get(row));
-        }
+        sink.accept(IntStream.range(0, rows.size()).mapToObj(rows.vertices()::get).toList());
       }
     }
-    return found;
+  }
+
+  static boolean hasAny(EntryTable.Reader version, int label) {
+    ReadSpec scan =
+        new ReadSpec.Scan(
+            label, List.of(), new Limit(1, Limit.ANY_ORDER, false), Projection.VERTICES);
+    try (Read read = version.open(scan, ReadInput.NONE, Guess.NONE)) {
+      return read.next() != null;
+    }
   }
 
   /** Deletes the records of a label whose time, in a property, is before the cutoff. */

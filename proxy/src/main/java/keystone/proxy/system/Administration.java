@@ -25,6 +25,7 @@ import keystone.proxy.attempt.Inputs;
 import keystone.proxy.attempt.OwnChanges;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.catalog.SettingGuard;
+import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.commit.Committer;
@@ -330,6 +331,16 @@ public final class Administration implements Transactor, AutoCloseable {
     });
   }
 
+  /** Reads a checkpoint that is ready. It fails if that is dropped meanwhile. */
+  public <T> T readCheckpoint(String name, Function<Pinned, T> work) {
+    Snapshot snapshot = new CheckpointSnapshots(directory).open(name, lifeline);
+    try {
+      return work.apply(new Pinned(snapshot));
+    } finally {
+      snapshot.release();
+    }
+  }
+
   /** The latest routing that the process has heard of. */
   public ClusterImage image() {
     return directory.latestImage();
@@ -366,7 +377,7 @@ public final class Administration implements Transactor, AutoCloseable {
               null);
       try {
         T result = work.apply(attempt);
-        List<Change> changes = attempt.writes().changes();
+        List<Change> changes = attempt.withLastLabels(attempt.writes().changes());
         if (!changes.isEmpty()) {
           new Fences(
                   attempt.writes(),

@@ -8,7 +8,6 @@ import keystone.proxy.outliers.FilterSharing;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.records.Janitor;
-import keystone.proxy.records.LabelChanges;
 import keystone.proxy.schema.InheritedSchema;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.proxy.system.Administration;
@@ -38,7 +37,7 @@ public record BackgroundJobs(
     loop.execute(() -> {
       spawn(own -> new Janitor(loop, own).resumeDeletes());
       spawn(own -> new Janitor(loop, own).expireKeys());
-      spawn(this::expireLabelChanges);
+      spawn(this::expireLastLabels);
       spawn(this::eraseGraphs);
       spawn(own ->
           new Janitor(loop, own)
@@ -59,12 +58,10 @@ public record BackgroundJobs(
         .repeat("The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review);
   }
 
-  private void expireLabelChanges(Administration own) {
+  private void expireLastLabels(Administration own) {
+    LastLabelExpiry expiry = new LastLabelExpiry(own);
     new Janitor(loop, own)
-        .repeat(
-            "The expiry of changes of labels",
-            Janitor.EXPIRY_PERIOD_NANOS,
-            () -> LabelChanges.expireAll(own, own::history));
+        .repeat("The expiry of deleted vertices' labels", expiry::periodNanos, expiry::review);
   }
 
   private void eraseGraphs(Administration own) {

@@ -1,6 +1,7 @@
 package keystone.query.execution;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -135,9 +136,18 @@ public final class Mutations {
   /**
    * Deletes a vertex that has no edges, and creates a bare one in its place, under a key that is
    * known to be free.
+   *
+   * @param labels those that the successor is to get. The vertex ends with them too (K13)
    */
-  public void move(VertexId vertex, VertexId successor) {
+  public void move(VertexId vertex, VertexId successor, Collection<String> labels) {
     if (!entities.isNew(vertex)) {
+      String carrier = execution.catalog().labels().name(vertex.label());
+      for (String label : labels) {
+        if (!entities.labels(vertex).contains(label)
+            && !LabelMarks.hasKey(label, execution.catalog())) {
+          writes.patchVertex(vertex, withMark(PropertyMap.EMPTY, carrier, label, true));
+        }
+      }
       long own = CreationStamps.stampIn(entities.row(vertex), execution.catalog());
       moved.put(new CreationStamps.Stamped(vertex, own), entities.replacements.count());
     }
@@ -232,8 +242,7 @@ public final class Mutations {
         if (present) {
           guard.gaining(vertex, entities.labels(vertex), label);
         }
-        patch =
-            patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
+        patch = withMark(patch, carrier, label, present);
       }
       guard.relabelling(vertex, label, present);
     }
@@ -333,6 +342,10 @@ public final class Mutations {
     if (entities.isKeyless(end)) {
       edgesOfKeyless.computeIfAbsent(end, _ -> new ArrayList<>()).add(edge);
     }
+  }
+
+  private PropertyMap withMark(PropertyMap patch, String carrier, String label, boolean present) {
+    return patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
   }
 
   private int markToken(String carrier, String label) {

@@ -160,7 +160,7 @@ final class VertexMerge {
       mutations.delete(other, 0);
     }
     if (!stays) {
-      mutations.move(first, merged);
+      mutations.move(first, merged, labels);
     }
     // Labels first, since rights to properties may go by them.
     List<String> own = entities.labels(merged);

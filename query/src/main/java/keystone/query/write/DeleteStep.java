@@ -153,14 +153,7 @@ public final class DeleteStep extends WritingStep {
   private ReadSpec allEdges(Execution execution) {
     Projection edges =
         UniqueCover.anyEdgesHaveEntries(execution.catalog()) ? Projection.EVERYTHING : IDENTITY;
-    return new ReadSpec.Expand(
-        true,
-        true,
-        new int[0],
-        ReadSpec.ANY_LABEL,
-        List.of(),
-        null,
-        null,
+    return ReadSpec.Expand.ofAll(
         mayStage ? new Limit(Graph.MOST_HALVES_AT_ONCE + 1, Limit.ANY_ORDER, false) : Limit.NONE,
         detach ? edges : Projection.COUNT);
   }

@@ -30,6 +30,7 @@ import keystone.node.history.Rebuild;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.node.upkeep.ErasurePoll;
+import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.sim.Scenario;
@@ -210,6 +211,7 @@ final class Site {
         session.call(administration -> {
           HistoryErasure history = new HistoryErasure(session.history(), _ -> {});
           history.begin();
+          new LastLabelExpiry(administration).expireAll(history, () -> {});
           long version = administration.readPinned(pinned -> pinned.version());
           administration.leaseIds(0);
           ErasurePoll poll =

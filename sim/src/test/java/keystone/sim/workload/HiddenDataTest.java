@@ -2,21 +2,15 @@ package keystone.sim.workload;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.TokenIdentities;
-import keystone.proxy.records.LabelChanges;
-import keystone.proxy.system.Administration;
 import keystone.runtime.Fiber;
-import keystone.wire.history.HistoryState;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ways to hidden data other than a read of the present. */
@@ -51,50 +45,6 @@ final class HiddenDataTest {
   }
 
   @Test
-  void aHiddenVertexStaysSoAtACheckpointOnceItIsDeleted() {
-    db.root(
-        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
-        "UNWIND range(1, 5) AS n CREATE (:File:Open {n: n})",
-        "CALL keystone.checkpoint('before')",
-        "MATCH (f:File) WHERE f.n <= 3 SET f:Sealed",
-        "MATCH (a:File {n: 3}), (b:File {n: 4}) REMOVE a:Sealed, b:Open",
-        "MATCH (f:File) DELETE f",
-        "CREATE (:File:Open {n: 2})",
-        "CALL keystone.checkpoint('after')");
-    db.user("ana", READS + " NODES Open", "DENY TRAVERSE ON GRAPH * NODES Sealed");
-    String read = "MATCH (f:File) RETURN f.n ORDER BY f.n";
-    db.cluster.simulation.runFor(Duration.ofMinutes(11));
-
-    expireLabelChanges(Administration::history);
-    assertThat(db.with(Map.of("asOf", "before"), "ana", read)).isEqualTo("[3][5]");
-    assertThat(db.with(Map.of("asOf", "after"), "ana", read)).isEqualTo("[2]");
-
-    expireLabelChanges(_ -> HistoryState.NONE);
-    assertThat(db.with(Map.of("asOf", "before"), "ana", read))
-        .as("the records go once no checkpoint is listed")
-        .isEqualTo("[1][2][3][4][5]");
-  }
-
-  @Test
-  @Tag("known-issue")
-  void andWhenALaterVertexWithItsKeyLosesTheLabel() {
-    db.root(
-        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
-        "CREATE (:File {n: 1})",
-        "CALL keystone.checkpoint('before')",
-        "MATCH (f:File) SET f:Sealed",
-        "MATCH (f:File) DELETE f",
-        "CREATE (:File:Sealed {n: 1})",
-        "MATCH (f:File) REMOVE f:Sealed");
-    db.user("ana", READS, "DENY TRAVERSE ON GRAPH * NODES Sealed");
-
-    String shown = db.with(Map.of("asOf", "before"), "ana", "MATCH (f:File) RETURN f.n");
-
-    assertThat(shown).isIn("", "[1]");
-    assumeTrue(shown.isEmpty(), "Known issue: both vertices share one record");
-  }
-
-  @Test
   void aCursorThatIsTakenLateStandsForTheIdsOfItsVersion() {
     db.root(
         "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
@@ -115,13 +65,6 @@ final class HiddenDataTest {
         1,
         db.cluster.identityOf("ana"),
         "CALL db.cdc.query('" + cursor.substring(1, cursor.length() - 1) + "')");
-  }
-
-  private void expireLabelChanges(Function<Administration, HistoryState> history) {
-    db.cluster.administer(own -> {
-      LabelChanges.expireAll(own, () -> history.apply(own));
-      return true;
-    });
   }
 
   @Test

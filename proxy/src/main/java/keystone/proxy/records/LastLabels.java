@@ -1,0 +1,100 @@
+package keystone.proxy.records;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import keystone.model.PropertyMap;
+import keystone.model.VertexHash;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.change.Change;
+import keystone.query.graph.EntryTable;
+
+/**
+ * Records the labels with which a transaction deletes vertices, so that one which was hidden stays
+ * so at earlier checkpoints (K13). {@link LaterEndings} reads the records.
+ *
+ * @param stored reads the transaction's snapshot, without its own changes
+ * @param version that of the snapshot
+ */
+public record LastLabels(EntryTable.Reader stored, Catalog catalog, long version) {
+  /** A record takes more of a node's room than a delete does, so more vertices share packs. */
+  private static final int MOST_APART = 10_000;
+
+  private static final int PACK_VERTICES = 256;
+
+  /** What to commit with these changes. */
+  public List<Change.PutVertex> recordsFor(List<Change> changes) {
+    Map<VertexId, PropertyMap> last = lastMarks(changes);
+    return last.size() <= MOST_APART ? apart(last) : packed(last);
+  }
+
+  /** Of the stored vertices that are deleted, and whose labels can ever have changed. */
+  private Map<VertexId, PropertyMap> lastMarks(List<Change> changes) {
+    if (changes.stream().noneMatch(Change.DeleteVertex.class::isInstance)) {
+      return Map.of();
+    }
+    List<LabelMarks.Mark> marks = LabelMarks.all(catalog.labels(), catalog.properties());
+    Set<Integer> carriers =
+        marks.stream().map(LabelMarks.Mark::carrier).collect(Collectors.toSet());
+    List<VertexId> deleted = new ArrayList<>();
+    Map<VertexId, PropertyMap> patches = new HashMap<>();
+    for (Change change : changes) {
+      if (change instanceof Change.DeleteVertex && carriers.contains(change.vertex().label())) {
+        deleted.add(change.vertex());
+      } else if (change instanceof Change.PatchVertex patch) {
+        patches.put(patch.vertex(), patch.patch());
+      }
+    }
+    Set<Integer> labels = deleted.stream().map(VertexId::label).collect(Collectors.toSet());
+    int[] tokens =
+        marks.stream()
+            .filter(mark -> labels.contains(mark.carrier()))
+            .mapToInt(LabelMarks.Mark::property)
+            .toArray();
+    Map<VertexId, PropertyMap> last = FetchedRows.of(stored, deleted, tokens);
+    last.replaceAll((vertex, row) ->
+        row.patched(patches.getOrDefault(vertex, PropertyMap.EMPTY))
+            .only(property -> LabelMarks.isMark(catalog.properties().name(property))));
+    return last;
+  }
+
+  private List<Change.PutVertex> apart(Map<VertexId, PropertyMap> last) {
+    Map<VertexId, PropertyMap> byRecord = new LinkedHashMap<>();
+    last.forEach((vertex, marks) -> byRecord.put(Ending.recordOf(vertex, catalog), marks));
+    Map<VertexId, PropertyMap> earlier = FetchedRows.whole(stored, byRecord.keySet());
+    List<Change.PutVertex> records = new ArrayList<>();
+    byRecord.forEach((record, marks) -> {
+      List<Ending> endings = new ArrayList<>(Ending.allIn(earlier.get(record)));
+      endings.removeIf(ending -> ending.marks().equals(marks));
+      endings.add(new Ending(version, marks, List.of(record.key())));
+      records.add(new Change.PutVertex(record, Ending.rowOf(endings)));
+    });
+    return records;
+  }
+
+  private List<Change.PutVertex> packed(Map<VertexId, PropertyMap> last) {
+    Map<PropertyMap, List<Long>> byMarks = new LinkedHashMap<>();
+    last.forEach((vertex, marks) ->
+        byMarks
+            .computeIfAbsent(marks, _ -> new ArrayList<>())
+            .add(Ending.digestOf(vertex, catalog)));
+    List<Change.PutVertex> packs = new ArrayList<>();
+    byMarks.forEach((marks, digests) -> {
+      for (List<Long> some :
+          digests.stream().gather(Gatherers.windowFixed(PACK_VERTICES)).toList()) {
+        packs.add(
+            new Change.PutVertex(
+                VertexId.of(Records.PACKED_ENDINGS, some.getFirst() ^ VertexHash.mix(version)),
+                Ending.rowOf(List.of(new Ending(version, marks, some)))));
+      }
+    });
+    return packs;
+  }
+}

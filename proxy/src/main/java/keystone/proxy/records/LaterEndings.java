@@ -1,0 +1,117 @@
+package keystone.proxy.records;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.query.graph.EntryTable;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link LastLabels} has recorded since a checkpoint, for one transaction that reads it. */
+public final class LaterEndings {
+  private final EntryTable.Reader then;
+  private final EntryTable.Reader today;
+  private final Catalog catalog;
+  private final LongConsumer charge;
+
+  /** The sorted digests of the packs, by their marks. Null until a deleted vertex is met. */
+  private @Nullable Map<PropertyMap, LongArrayList> packed;
+
+  /**
+   * Makes one that has read nothing.
+   *
+   * @param charge is told of the bytes that it keeps
+   */
+  public LaterEndings(
+      EntryTable.Reader then, EntryTable.Reader today, Catalog catalog, LongConsumer charge) {
+    this.then = then;
+    this.today = today;
+    this.catalog = catalog;
+    this.charge = charge;
+  }
+
+  /** The marks with which these vertices, and later ones with their keys, have been deleted. */
+  public Map<VertexId, List<PropertyMap>> marksOf(Collection<VertexId> vertices) {
+    List<VertexId> ended = perhapsEnded(vertices);
+    List<VertexId> records =
+        ended.stream().map(vertex -> Ending.recordOf(vertex, catalog)).toList();
+    Map<VertexId, List<PropertyMap>> apart = new HashMap<>();
+    forEachLater(
+        records,
+        (record, ending) ->
+            apart.computeIfAbsent(record, _ -> new ArrayList<>()).add(ending.marks()));
+    Map<VertexId, List<PropertyMap>> all = new HashMap<>();
+    for (int i = 0; i < ended.size(); i++) {
+      VertexId record = records.get(i);
+      List<PropertyMap> own = new ArrayList<>(apart.getOrDefault(record, List.of()));
+      packed()
+          .forEach((marks, digests) -> {
+            if (Arrays.binarySearch(digests.elements(), 0, digests.size(), record.key()) >= 0) {
+              own.add(marks);
+            }
+          });
+      all.put(ended.get(i), own);
+    }
+    return all;
+  }
+
+  /** Leaves out those that are known to have lived on. */
+  private List<VertexId> perhapsEnded(Collection<VertexId> vertices) {
+    int stamp = catalog.properties().token(LabelMarks.CREATION_STAMP);
+    Map<VertexId, PropertyMap> living = FetchedRows.of(today, vertices, stamp);
+    List<VertexId> stamped =
+        living.entrySet().stream()
+            .filter(row -> row.getValue().size() > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<VertexId, PropertyMap> earlier = FetchedRows.of(then, stamped, stamp);
+    return vertices.stream()
+        .filter(vertex ->
+            !earlier.getOrDefault(vertex, PropertyMap.EMPTY).equals(living.get(vertex))
+                || (stamp == Catalog.UNKNOWN && catalog.key(vertex.label()) != null))
+        .toList();
+  }
+
+  private Map<PropertyMap, LongArrayList> packed() {
+    if (packed == null) {
+      Map<PropertyMap, LongArrayList> found = new LinkedHashMap<>();
+      Records.scan(
+          today,
+          Records.PACKED_ENDINGS,
+          List.of(),
+          packs ->
+              forEachLater(
+                  packs,
+                  (_, ending) -> {
+                    charge.accept(2L * Long.BYTES * ending.digests().size());
+                    found
+                        .computeIfAbsent(ending.marks(), _ -> new LongArrayList())
+                        .addAll(ending.digests());
+                  }));
+      found.values().forEach(digests -> Arrays.sort(digests.elements(), 0, digests.size()));
+      packed = found;
+    }
+    return packed;
+  }
+
+  private void forEachLater(List<VertexId> records, BiConsumer<VertexId, Ending> action) {
+    Map<VertexId, PropertyMap> latest = FetchedRows.whole(today, records);
+    Map<VertexId, PropertyMap> earlier = FetchedRows.whole(then, latest.keySet());
+    latest.forEach((record, row) -> {
+      List<Ending> known = Ending.allIn(earlier.get(record));
+      Ending.allIn(row).stream()
+          .filter(ending -> !known.contains(ending))
+          .forEach(ending -> action.accept(record, ending));
+    });
+  }
+}

@@ -1,0 +1,143 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.proxy.upkeep.LastLabelExpiry;
+import keystone.query.graph.Read;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A vertex that was hidden when it was deleted stays so at earlier checkpoints (K13). */
+final class LastLabelsTest {
+  private static final String FIRST = "MATCH (f:File {n: 1}) ";
+
+  private final SecuredCluster db = new SecuredCluster();
+
+  @BeforeEach
+  void load() {
+    db.root(
+        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
+        "UNWIND range(1, 5) AS n CREATE (:File:Open {n: n})",
+        "CALL keystone.checkpoint('before')");
+    db.user(
+        "ana", "GRANT MATCH {*} ON GRAPH * NODES Open", "DENY TRAVERSE ON GRAPH * NODES Sealed");
+  }
+
+  @Test
+  void theRecordsLastAsLongAsACheckpointNeedsThem() {
+    db.root(
+        "MATCH (f:File) WHERE f.n <= 3 SET f:Sealed",
+        "MATCH (a:File {n: 3}), (b:File {n: 4}) REMOVE a:Sealed, b:Open",
+        "MATCH (f:File) DELETE f",
+        "CREATE (:File:Open {n: 2}), (:File:Open {n: 3})",
+        "CALL keystone.checkpoint('after')");
+    expireLater();
+    assertThat(shownAt("before")).isEqualTo("[3][5]");
+    assertThat(shownAt("after")).isEqualTo("[2][3]");
+
+    db.root(
+        "MATCH (a:File {n: 2}), (b:File {n: 3}) SET b:Sealed DELETE a, b",
+        "CALL keystone.dropCheckpoint('before')");
+    expireLater();
+    assertThat(shownAt("after")).isEqualTo("[2]");
+    assertThat(records()).isEqualTo(2);
+
+    db.root("CALL keystone.dropCheckpoint('after')");
+    expireLater();
+    assertThat(records()).isZero();
+  }
+
+  @Test
+  void aLaterVertexWithTheKeyRevealsNothing() {
+    db.root(
+        FIRST + "SET f:Sealed",
+        FIRST + "DELETE f",
+        "CREATE (:File:Open:Sealed {n: 1})",
+        FIRST + "REMOVE f:Sealed");
+    assertThat(shownAt("before")).isEqualTo("[2][3][4][5]");
+
+    db.root(FIRST + "DELETE f");
+    assertThat(shownAt("before")).isEqualTo("[2][3][4][5]");
+  }
+
+  @Test
+  void aLabelMayComeByAReplacementOrAMerge() {
+    db.root(
+        FIRST + "DELETE f CREATE (:File:Open:Sealed {n: 1})",
+        FIRST
+            + "MATCH (g:File {n: 2}) CALL apoc.refactor.mergeNodes([g, f], {properties: 'overwrite'}) YIELD node RETURN 1",
+        FIRST + "DELETE f");
+
+    assertThat(shownAt("before")).isEqualTo("[3][4][5]");
+  }
+
+  @Test
+  void aVertexMayBeDeletedByTheSystemAsInItsLastStage() {
+    db.root(FIRST + "SET f:Sealed");
+    db.cluster.administer(own ->
+        own.transact(graph -> {
+          graph.writes().deleteVertex(VertexId.of(graph.catalog().labels().token("File"), 1));
+          return true;
+        }));
+
+    assertThat(shownAt("before")).isEqualTo("[2][3][4][5]");
+  }
+
+  @Test
+  void aChangeOfLabelsStoresNoRecordAndALargeDeleteFew() {
+    db.root(
+        "UNWIND range(6, 10001) AS n CALL (n) { CREATE (:File {n: n}) } IN TRANSACTIONS",
+        "MATCH (f:File) WHERE f.n <= 3 SET f:Sealed");
+    assertThat(records()).isZero();
+
+    db.root("MATCH (f:File) DELETE f", "CREATE (:File:Open {n: 1})");
+    expireLater();
+    assertThat(records()).isBetween(1, 50);
+    assertThat(shownAt("before")).isEqualTo("[4][5]");
+
+    db.root("CALL keystone.dropCheckpoint('before')");
+    expireLater();
+    assertThat(records()).isZero();
+  }
+
+  private String shownAt(String checkpoint) {
+    return db.with(Map.of("asOf", checkpoint), "ana", "MATCH (f:File) RETURN f.n ORDER BY f.n");
+  }
+
+  /** Waits out the scheduled checkpoints of the present. */
+  private void expireLater() {
+    db.cluster.simulation.runFor(Duration.ofMinutes(4));
+    db.cluster.administer(own -> {
+      new LastLabelExpiry(own).review();
+      return true;
+    });
+  }
+
+  private int records() {
+    return count(Catalog.FIRST_INTERNAL_LABEL + 2) + count(Catalog.FIRST_INTERNAL_LABEL + 3);
+  }
+
+  private int count(int label) {
+    ReadSpec scan = new ReadSpec.Scan(label, List.of(), Limit.NONE, Projection.VERTICES);
+    return db.cluster.administer(own ->
+        own.read(reader -> {
+          int count = 0;
+          try (Read read = reader.open(scan, ReadInput.NONE)) {
+            for (Rows rows = read.next(); rows != null; rows = read.next()) {
+              count += rows.size();
+            }
+          }
+          return count;
+        }));
+  }
+}
