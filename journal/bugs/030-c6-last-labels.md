@@ -27,4 +27,5 @@ vertex of the large deletes since.
 
 **What stays.** A vertex that 0.3.0 deleted has no record, and goes by its labels at the checkpoint until that ends.
 
-**Tests.** `LastLabelsTest`, which catches K13, K13a and K13b, and `ErasureTest` in `acceptance`.
+**Tests.** `LastLabelsTest`, which catches K13, K13a and K13b, and `ErasureTest` in `acceptance`. At first 96 of the simulator's
+seeds failed: it compares rows by their text, which gave a byte array's address. That now gives its bytes.

@@ -1,6 +1,7 @@
 package keystone.model;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.StringJoiner;
 import java.util.function.IntPredicate;
 import keystone.model.io.ByteReader;
@@ -202,7 +203,10 @@ public sealed class PropertyMap {
   public String toString() {
     StringJoiner text = new StringJoiner(", ", "{", "}");
     for (int i = 0; i < keys.length; i++) {
-      text.add(keys[i] + ": " + values[i]);
+      text.add(
+          keys[i]
+              + ": "
+              + (values[i] instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : values[i]));
     }
     return text.toString();
   }
