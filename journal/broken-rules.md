@@ -273,7 +273,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P7g | A commit does not say how far its replicas' logs have reached | `OldSnapshotsTest` |
 | P7h | Nor does the report that it is finished | `OldSnapshotsTest` |
 | P7i | A primary's request is logged before its peers' positions | `BarelyOldFoldersTest` |
-| P7j | Two folders of an earlier release need no third | `EarlierReleaseFolderTest` |
+| P7j | The first start after an earlier release does not wait for every node | `EarlierReleaseFolderTest` |
+| P7j1 | Two folders of an earlier release need no third | `EarlierReleaseFolderTest` |
 | P7k | Such a folder's lack of a copy means that the partition is empty | `EarlierReleaseFolderTest` |
 | P7l | An earlier release's logs need not hold the last commit | `EarlierReleaseFolderTest` |
 | P7m | Their first records are not compared | `EarlierReleaseFolderTest` |

@@ -15,8 +15,9 @@ A member's log that ends in another term may have entries that were never commit
 it with an empty folder ends the wait.
 
 **Tests.** Each row failed before, in `EarlierReleaseFolderTest`, `InheritedCommitsTest` or `CoveredCommitsTest`. The broken variant P7j now
-removes the wait, which hides the rule that it used to break. At first it was not caught, which showed a bug in the fix: a partition with no
-log left kept all others down.
+removes the wait. At first it was not caught, which showed a bug in the fix: a partition with no log left kept all others down. The wait hides
+the rule that two doubtful folders need the third, until some partition has opened. So P7j1 breaks that rule, and its test brings a
+partition's folders back after the others have opened.
 
 **On real processes.** The stored cluster of 0.2.0, without its newest files and with one node emptied, took writes before and now stays down.
 Another was written by 271d43c0, and killed after 1,200 commits. It opened with all 1,700 vertices, also with one node emptied. The other three rows,

@@ -282,6 +282,30 @@ final class EarlierReleaseFolderTest {
         .allMatch(at -> (cluster.image().liveCopies(at) == 0) == emptied.containsAll(at.targets()));
   }
 
+  /** Other partitions have opened by then, so the first start's wait for every node is over. */
+  @Test
+  void twoFoldersThatAreFoundLaterStillWaitForTheThird() throws IOException {
+    use(new SimCluster(1, 8, 8, NO_FLUSHES));
+    writeTwoFilesAndStop();
+    List<SimCluster.Machine> mislaid =
+        cluster.image().placement(0).inSync().stream().map(cluster::machineOf).toList();
+    var folders = mislaid.stream().map(machine -> machine.disk).toList();
+    mislaid.subList(0, 2).forEach(EarlierReleaseFolderTest::deleteNewestFile);
+    mislaid.forEach(machine -> machine.disk = cluster.simulation.newDisk());
+    all.forEach(SimCluster.Machine::restart);
+    cluster.runFor(5_000);
+    assertThat(isDown()).isFalse();
+
+    mislaid.forEach(SimCluster.Machine::losePower);
+    for (int found = 0; found < 3; found++) {
+      assertThat(cluster.image().liveCopies(cluster.image().placement(0))).isZero();
+      mislaid.get(found).disk = folders.get(found);
+      mislaid.get(found).restart();
+      cluster.runFor(5_000);
+    }
+    ledger.checkAll();
+  }
+
   /**
    * Why the next cannot be mended. The first folders are whole and must be served, and the second
    * have lost a confirmed write. {@code CoveredCommitsTest} shows the same of the directory.
