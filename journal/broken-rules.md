@@ -355,7 +355,13 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | I5b | An attempt moves though a read has more rows than it had | `SlowUpdateTest` |
 | I5c | An attempt moves past a name that it did not know | `SlowUpdateTest` |
 | I5d | An attempt whose version is too old does not move | `SlowWriteBesideFlushesTest` |
-| I5e | A property that is taken from a whole row is not compared | `SlowUpdateTest` |
+| I5e | A whole row is not compared | `SlowUpdateTest` |
+| I5f | The order of a page's rows is not compared | `MovedUpdateTest` |
+| I5g | An attempt moves past a change of its rights | `MovedUpdateTest` |
+| I5h | A run does not move before it reads what keeps changing | `SlowUpdateTest` |
+| I5i | A read that is open during a move goes on at the old snapshot | `MovedUpdateTest` |
+| I5j | A run that may move fetches whole rows | `SlowUpdateTest` |
+| I6 | A replay is given the kept rows though storage gave others | `ReplayedOrderTest` |
 | U1a | A change of a value leaves the old entry | The simulator |
 | U1b | A writer takes an entry that exists | The simulator |
 | U1c | A change of a label is not noticed | The simulator |

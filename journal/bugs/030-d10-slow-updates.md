@@ -28,12 +28,10 @@ that is stored or sent has changed, so this works before `admin finalize`.
 
 Conflicts by property were not tried. They would break the promise that any write of a common vertex prevents write skew.
 
-**Still open.** If rivals keep changing what the update reads, it must run again while they stand back. It cannot both take over 10 s and keep them
-waiting for at most 10, and the promise to the many was kept. It also fails if its reads alone take over 10 s, or their questions over 8 MiB. One that
-returns its vertex, or removes a property, has used the whole row.
+[A later entry](030-found-long-updates-moved-wrongly-or-starved.md) replaces the noting of properties, lets the second of those updates commit, and has what is
+still open.
 
-**Cost.** An update of over 10 s whose rivals all came through its own proxy used to commit at their expense, and now fails if they change what it reads. One of 5 to 10 s
-locks after one loss, not two. A logged replay hashes each row that it reads, up to three times. That was not measured.
+**Cost.** An update of 5 to 10 s locks after one loss, not two. A logged replay hashes each row that it reads, up to three times. That was not measured.
 
 **Tests.** `SlowUpdateTest` and `SlowWriteBesideFlushesTest`, with the variants I4d, I4e and I5a to I5e. The test that a long update fails as retryable had
 rivals that it now gets past, so they now raise what it reads.

@@ -23,10 +23,29 @@ such a statement tie now. Six more cases of `ReplayedOrderTest` failed before th
 
 **Cost.** One more column reaches the end of such a plan. Not measured.
 
-**Still open.** Order is still compared inside `collect`, among ties of a last `ORDER BY`, and in a statement that writes, whose writes may
-depend on it. Proxies of 0.3.0 keep the whole bug, so a roll-back can still show it.
+Proxies of 0.3.0 keep the whole bug, so a roll-back can still show it.
 
 **Tests.** Four cases of `ReplayedOrderTest` failed with that message before. `ReplayedRowsTest` has results that were cut short.
+
+## Lists, ties and writes
+
+Order was still compared inside `collect`, among ties of a last `ORDER BY`, and in a statement that writes. On real processes a flush turned
+`[5, 4, 3, 2, 1]` into `[1, 2, 3, 4, 5]`, and the commit failed.
+
+**Fix.** An explicit transaction keeps its reads' chunks, and a replay that is given the same rows gets the old chunks (I6). The comparison of
+results is no looser for that: storage might have sent those chunks itself. A page's rows count as the same only in the same order.
+
+| What lost | Why |
+|---|---|
+| The stable order for explicit transactions, which would replace the ranks | It changes the plans of all managed transactions. For one, `EdgesByEntry` would no longer look up several edges by a unique value |
+| One order in storage, before and after a flush | Replies still race, and each read would pay for a merge |
+| Dropping the ranks now | They also cover a small result of large reads |
+
+**Cost.** An explicit transaction encodes and holds up to 256 KiB more. Fetches of one vertex are left out. Not measured.
+
+**Still open.** Reads past those 256 KiB come in storage's order. Keeping all would let a transaction's memory grow with what it reads.
+
+**Tests.** `ReplayedOrderTest`, with the variant I6. Its three known issues now pass, and one of a large read takes their place.
 
 ## `verify` itself
 

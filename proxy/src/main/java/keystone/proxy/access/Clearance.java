@@ -39,6 +39,7 @@ public final class Clearance {
   /** What a statement in batches shares with each of them. */
   private static final class Standing {
     Principal principal = Principal.UNLIMITED;
+    int changes;
 
     /** Of the statements that were answered and the batches that ended. No replay undoes those. */
     final Reliance settled = new Reliance();
@@ -74,6 +75,7 @@ public final class Clearance {
       standing.settled.requireKept(former.rights, current.rights, catalog);
       unsettled.requireKept(former.rights, current.rights, catalog);
       standing.principal = current;
+      standing.changes++;
     }
   }
 
@@ -99,6 +101,11 @@ public final class Clearance {
 
   Principal principal() {
     return standing.principal;
+  }
+
+  /** How often its rights have changed. */
+  public int changes() {
+    return standing.changes;
   }
 
   public List<String> roles() {

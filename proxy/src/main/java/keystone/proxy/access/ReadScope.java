@@ -13,6 +13,7 @@ import keystone.model.read.Filter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.query.graph.ForwardingRead;
 import keystone.query.graph.Read;
 import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
@@ -121,10 +122,19 @@ record ReadScope(Clearance clearance, Catalog catalog) {
    * A read of edges, whose ends' labels only its rows tell. An end that they leave untold may have
    * any.
    */
-  private record Ends(ReadScope scope, Read edges, boolean leavesUntold) implements Read {
+  private static final class Ends extends ForwardingRead {
+    private final ReadScope scope;
+    private final boolean leavesUntold;
+
+    Ends(ReadScope scope, Read edges, boolean leavesUntold) {
+      super(edges);
+      this.scope = scope;
+      this.leavesUntold = leavesUntold;
+    }
+
     @Override
     public @Nullable Rows next() {
-      Rows rows = edges.next();
+      Rows rows = source.next();
       if (rows != null) {
         if (leavesUntold
             && IntStream.range(0, rows.groupCount())
@@ -137,21 +147,6 @@ record ReadScope(Clearance clearance, Catalog catalog) {
         }
       }
       return rows;
-    }
-
-    @Override
-    public int nodesAsked() {
-      return edges.nodesAsked();
-    }
-
-    @Override
-    public int coldReads() {
-      return edges.coldReads();
-    }
-
-    @Override
-    public void close() {
-      edges.close();
     }
   }
 }

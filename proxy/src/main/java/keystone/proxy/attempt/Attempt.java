@@ -1,7 +1,5 @@
 package keystone.proxy.attempt;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.Collections;
@@ -17,7 +15,6 @@ import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
@@ -37,8 +34,6 @@ import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.feed.Origin;
-import keystone.proxy.outliers.FilteredFetch;
-import keystone.proxy.read.ReadView;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
@@ -64,10 +59,6 @@ import org.jspecify.annotations.Nullable;
 /** One run of a transaction's statements at one snapshot: the graph as the executor sees it. */
 public final class Attempt implements Graph {
 
-  // A connection to a storage node breaks when 128 MiB wait in it, and a message may be repeated.
-  private static final long MAX_READ_CHANGE_BYTES = 32 << 20;
-  private static final long MAX_COMMIT_BYTES = 96 << 20;
-
   /** A larger write gains little from speculating, and wastes more if that fails. */
   private static final long MAX_SPECULATIVE_BYTES = 64 << 10;
 
@@ -79,25 +70,23 @@ public final class Attempt implements Graph {
   private final Lifeline lifeline;
   private final Inputs inputs;
 
-  private ReadView view;
+  private final AttemptCatalog catalog;
+  private final AttemptReads reads;
   private final @Nullable Present present;
   private final MemoryBudget.Account memory;
   private final WriteSet writes = new WriteSet();
   private final Set<PreparedStatement> statements =
       Collections.newSetFromMap(new IdentityHashMap<>(1));
-  private Catalog catalog;
 
   private long statementMillis;
   private long chargedWriteBytes;
   private boolean hasRead;
+  private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable IdempotencyKey usedKey;
 
-  /** Null unless it is expected to run for long. */
-  private @Nullable ReadLog log;
-
-  /** Null until a statement touches it. */
-  private @Nullable CatalogDraft draft;
+  /** As of its first logged read. */
+  private int changesOfRights;
 
   /**
    * Takes over the caller's hold on the snapshot.
@@ -118,41 +107,30 @@ public final class Attempt implements Graph {
     this.inputs = inputs;
     this.mode = mode;
     this.speculation = speculation;
-    this.catalog = snapshot.catalog();
+    this.catalog = new AttemptCatalog(snapshot.catalog(), this::snapshot);
     TransactionMeter meter = lifeline.meter() instanceof TransactionMeter own ? own : null;
 
     this.memory = meter == null ? services.memory().open() : meter.openMemory(services.memory());
-    this.view = viewOf(snapshot, meter);
+    this.reads =
+        new AttemptReads(services, lifeline, memory, catalog, inputs, snapshot, speculation);
     this.present =
         snapshot.isOfCheckpoint()
             ? new Present(
-                services,
-                snapshot,
-                this::openCommitted,
-                this::charge,
-                lifeline,
-                today -> viewOf(today, meter))
+                services, snapshot, this::openCommitted, this::charge, lifeline, reads::viewOf)
             : null;
     inputs.rewind();
     switch (mode) {
-      case AttemptMode.ReadOnly _, AttemptMode.Batched _ -> view.willOnlyRead();
+      case AttemptMode.ReadOnly _, AttemptMode.Batched _ -> reads.view().willOnlyRead();
       case AttemptMode.AutoCommit(StagedDeletes deletes) -> deletes.beginAttempt();
       case AttemptMode.ReadWrite _ -> {}
     }
     if (speculation instanceof SpeculativeRead read) {
-      read.attach(view);
+      read.attach(reads.view());
     }
   }
 
-  private ReadView viewOf(Snapshot snapshot, @Nullable TransactionMeter meter) {
-    ReadView made =
-        new ReadView(snapshot, lifeline, meter == null ? () -> {} : meter::noteColdRead);
-    made.chargeRepliesTo(memory);
-    return made;
-  }
-
   public Snapshot snapshot() {
-    return view.snapshot();
+    return reads.view().snapshot();
   }
 
   public @Nullable Speculation speculation() {
@@ -168,7 +146,9 @@ public final class Attempt implements Graph {
     caller.reviewRights();
     rights.admit(statement);
     chargePlan(statement);
+    isRunning = true;
     Summary summary = statement.run(this, parameters, sink);
+    isRunning = false;
     chargeWrites();
     return summary;
   }
@@ -207,14 +187,14 @@ public final class Attempt implements Graph {
       key.markUsed(this, services.directory().latestMillis());
     }
     List<Change> all = withLastLabels(writes.sizeBytes() == sizeBytes ? changes : writes.changes());
-    requireFit(all, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
+    OwnChanges.requireFitForCommit(all, writes, lifeline);
     return all;
   }
 
   /** Adds the records of the labels with which these changes delete vertices (K13). */
   public List<Change> withLastLabels(List<Change> changes) {
     List<Change.PutVertex> records =
-        new LastLabels(this::openCommitted, catalog, snapshot().version()).recordsFor(changes);
+        new LastLabels(this::openCommitted, catalog(), snapshot().version()).recordsFor(changes);
     records.forEach(record -> charge(Footprint.of(record.properties())));
     return records.isEmpty() ? changes : Stream.concat(changes.stream(), records.stream()).toList();
   }
@@ -229,7 +209,7 @@ public final class Attempt implements Graph {
         shares,
         snapshot()
             .catalog()
-            .withNamesOf(catalog)
+            .withNamesOf(catalog())
             .withAccountsOf(services.directory().latestCatalog()),
         caller.author(),
         inputs.startMillis(),
@@ -261,58 +241,50 @@ public final class Attempt implements Graph {
 
   /** Lets it move to a later snapshot. Call it before the first read. */
   public void logReads() {
-    log = speculation == null && present == null ? new ReadLog(memory, lifeline) : null;
-  }
-
-  public boolean mayMove() {
-    return log != null && log.isWhole() && draft == null && stagedVertices().isEmpty();
-  }
-
-  /**
-   * Moves to a new snapshot, if it would have made the same changes there (I5). Otherwise it must
-   * be released.
-   */
-  public boolean tryToMove() {
-    Catalog seen = snapshot().catalog();
-    Snapshot later = services.directory().awaitSnapshot(lifeline);
-    view.close();
-    view = viewOf(later, lifeline.meter() instanceof TransactionMeter meter ? meter : null);
-    catalog = later.catalog();
-    return isStillAsSeen(seen)
-        && hasOnlyNamesOf(seen)
-        && requireNonNull(log)
-            .holdsIn(
-                (spec, input, own) -> ask(spec.withoutExpired(catalog), input, own, Guess.NONE),
-                catalog);
-  }
-
-  @Override
-  public void noteUse(VertexId vertex, int property) {
-    if (log != null) {
-      log.noteUse(vertex, property);
+    if (speculation == null
+        && present == null
+        && (mode instanceof AttemptMode.ReadWrite || mode instanceof AttemptMode.AutoCommit)) {
+      changesOfRights = rights.changes();
+      reads.startLog();
     }
   }
 
-  /** A statement does not ask storage about a name that the catalog lacks. */
-  private boolean hasOnlyNamesOf(Catalog seen) {
-    return catalog.labels().names().equals(seen.labels().names())
-        && catalog.types().names().equals(seen.types().names())
-        && catalog.properties().names().equals(seen.properties().names());
+  @Override
+  public boolean mayMove() {
+    return reads.areAllLogged() && !catalog.hasDraft() && stagedVertices().isEmpty();
+  }
+
+  /** Moves to a new snapshot, if it would have run in the same way there so far (I5). */
+  public boolean tryToMove() {
+    return reads.tryToMove(later -> {
+      caller.reviewRights();
+      return rights.changes() == changesOfRights
+          && catalog.looksLike(later)
+          // A statement keeps track of which of its own edges have expired.
+          && (!isRunning || writes.isEmpty() || later.expiries().equals(catalog().expiries()));
+    });
+  }
+
+  /** The read that has kept it from moving, or null. */
+  public @Nullable ChangedRead changedRead() {
+    return reads.changed();
+  }
+
+  /** Has something run once, when it is about to make a read like one of an earlier attempt. */
+  public void before(ChangedRead read, Runnable action) {
+    reads.before(read, action);
   }
 
   /** Comes before a long wait, after which it reads no more. A snapshot holds flushes back. */
   public void releaseSnapshot() {
-    view.close();
+    reads.view().close();
     if (present != null) {
       present.release();
     }
   }
 
   public CatalogDraft draft() {
-    if (draft == null) {
-      draft = new CatalogDraft(snapshot().catalog(), snapshot().version(), catalog);
-    }
-    return draft;
+    return catalog.draft();
   }
 
   public long memoryBytes() {
@@ -320,7 +292,7 @@ public final class Attempt implements Graph {
   }
 
   public boolean changesCatalog() {
-    return draft != null && !draft.isEmpty();
+    return catalog.isChanged();
   }
 
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
@@ -331,12 +303,12 @@ public final class Attempt implements Graph {
 
   @Override
   public Catalog catalog() {
-    return catalog;
+    return catalog.current();
   }
 
   @Override
   public boolean hasOwnCutoffs() {
-    return !draftCatalog().expiries().equals(snapshot().catalog().expiries());
+    return catalog.hasOwnCutoffs();
   }
 
   @Override
@@ -346,7 +318,7 @@ public final class Attempt implements Graph {
 
   @Override
   public Catalog draftCatalog() {
-    return draft == null ? catalog : draft.catalog();
+    return catalog.drafted();
   }
 
   @Override
@@ -382,7 +354,7 @@ public final class Attempt implements Graph {
 
   /** With every name that can decide what the user sees. */
   private Catalog judgedCatalog() {
-    return present == null ? catalog : present.catalog;
+    return present == null ? catalog() : present.catalog;
   }
 
   private Read openStored(ReadSpec planned, ReadInput input, Guess guess) {
@@ -394,38 +366,9 @@ public final class Attempt implements Graph {
   }
 
   private Read openUnder(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {
-    ReadSpec spec = planned.withoutExpired(draftCatalog());
     lifeline.check();
-
     hasRead = true;
-    if (joinsNewVertex(input)) {
-      return Read.of(null);
-    }
-    List<Change> own = OwnChanges.narrowedTo(spec, overlay.visibleTo(spec, input.vertices()));
-    requireFit(
-        own,
-        MAX_READ_CHANGE_BYTES,
-        "A read takes along the transaction's changes that it must see");
-    Read presumed =
-        speculation instanceof SpeculativeWrite write
-            ? write.add(spec, input, own.isEmpty() ? guess : Guess.NONE)
-            : null;
-    if (presumed != null) {
-      return presumed;
-    }
-    return log == null
-        ? ask(spec, input, own, guess)
-        : log.open((_, _, _) -> ask(spec, input, own, guess), planned, input, own);
-  }
-
-  private Read ask(ReadSpec spec, ReadInput input, List<Change> own, Guess guess) {
-    return spec instanceof ReadSpec.Fetch fetch && own.isEmpty()
-        ? FilteredFetch.open(
-            fetch,
-            input,
-            new FilteredFetch.View(services.outliers(), view, guess == Guess.KNOWN),
-            asked -> services.reads().open(view, spec, asked, own))
-        : services.reads().open(view, spec, input, own);
+    return joinsNewVertex(input) ? Read.of(null) : reads.open(planned, input, overlay, guess);
   }
 
   @Override
@@ -460,7 +403,7 @@ public final class Attempt implements Graph {
 
   @Override
   public KeystoneException refusalBy(Unique constraint, KeystoneException violation) {
-    rights.isRefusedBy(constraint, catalog);
+    rights.isRefusedBy(constraint, catalog());
     return constraint.isReady()
         ? violation
         : new StaleSnapshot(
@@ -504,23 +447,9 @@ public final class Attempt implements Graph {
     writeGuard().naming(names);
     CatalogLimits.check(names, services.directory().latestCatalog());
     services.directory().call(names, lifeline).orThrow();
-    catalog = services.directory().latestCatalog();
+    Catalog latest = services.directory().latestCatalog();
     caller.reviewRights();
-    // From here on, only the draft has the snapshot's cutoffs.
-    draft().learnNames(catalog);
-    if (!isStillAsSeen(snapshot().catalog())) {
-      throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
-    }
-  }
-
-  /** A change of an index raises no fence, but a statement may name the index. */
-  private boolean isStillAsSeen(Catalog seen) {
-    return catalog.fenceVersion() == seen.fenceVersion()
-        && indexIds(catalog).equals(indexIds(seen));
-  }
-
-  private static List<Integer> indexIds(Catalog catalog) {
-    return catalog.declaredIndexes().stream().map(Index::id).toList();
+    catalog.learnNames(latest);
   }
 
   @Override
@@ -558,9 +487,7 @@ public final class Attempt implements Graph {
   @Override
   public Management management() {
     requireUpToDate();
-    if (log != null) {
-      log.lose();
-    }
+    reads.loseLog();
     return caller.management(this);
   }
 
@@ -625,19 +552,6 @@ public final class Attempt implements Graph {
 
   public Inputs inputs() {
     return inputs;
-  }
-
-  private void requireFit(List<Change> changes, long maxBytes, String what) {
-    // No change takes more than twice as much in a message as on the heap.
-    if (2 * writes.sizeBytes() > maxBytes
-        && !OwnChanges.fit(changes, maxBytes, lifeline::checkpoint)) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
-          what
-              + ", and they may take at most "
-              + (maxBytes >> 20)
-              + " MiB as sent. Write in smaller transactions");
-    }
   }
 
   /** A transaction keeps its statements, to replay them, even once the cache has dropped them. */

@@ -4,28 +4,45 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a transaction takes from outside the graph: its start time, random numbers and new ids. A
- * replay gets the same again, so that only a change in the data can change its rows. Ids can be
- * given again because the attempt that had them is certain never to commit.
+ * What a transaction takes from outside the graph: its start time, random numbers, new ids and the
+ * order in which rows arrive. A replay gets the same again, so that only a change in the data can
+ * change its rows. Ids can be given again because the attempt that had them is certain never to
+ * commit.
  */
 public final class Inputs {
   private static final RandomGeneratorFactory<RandomGenerator> GENERATORS =
       RandomGeneratorFactory.of("L64X128MixRandom");
 
+  private static final long MOST_KEPT_BYTES = 256 << 10;
+
   private final GraphServices services;
   private final long startMillis;
   private final LongArrayList ids = new LongArrayList();
   private int usedIds;
-  private Draws draws = new Draws();
+  private Draws draws = new Draws(MOST_KEPT_BYTES);
+  private boolean keepsOrder;
   private @Nullable RandomGenerator random;
 
-  /** One statement's random numbers, which do not depend on what else a replay runs. */
+  /**
+   * One statement's random numbers and orders of rows, which do not depend on what else a replay
+   * runs.
+   */
   public static final class Draws {
     private byte @Nullable [] seed;
+    private final long roomBytes;
+    private @Nullable KeptAnswers answers;
+    private boolean hasEnded;
+
+    private Draws(long roomBytes) {
+      this.roomBytes = roomBytes;
+    }
   }
 
   public Inputs(GraphServices services) {
@@ -36,6 +53,12 @@ public final class Inputs {
   void rewind() {
     usedIds = 0;
     random = null;
+    draws.answers = null;
+  }
+
+  /** Says that a replay will be compared with what the client has seen. */
+  public void keepOrder() {
+    keepsOrder = true;
   }
 
   /** Those of the statement that is running. */
@@ -46,7 +69,8 @@ public final class Inputs {
   /** Returns the draws of the statement that has ended. The next has its own. */
   public Draws endStatement() {
     Draws ended = draws;
-    drawFrom(new Draws());
+    ended.hasEnded = true;
+    drawFrom(new Draws(ended.answers == null ? ended.roomBytes : ended.answers.roomBytes()));
     return ended;
   }
 
@@ -54,10 +78,25 @@ public final class Inputs {
   public void drawFrom(Draws statement) {
     draws = statement;
     random = null;
+    if (draws.answers != null) {
+      draws.answers.rewind();
+    }
   }
 
   public long startMillis() {
     return startMillis;
+  }
+
+  Read inRepeatableOrder(ReadSpec spec, ReadInput input, Read read) {
+    if (!keepsOrder) {
+      return read;
+    }
+    if (draws.answers == null) {
+      draws.answers = new KeptAnswers(draws.roomBytes);
+    }
+    return draws.hasEnded
+        ? draws.answers.repeat(spec, input, read, services.loop().random()::nextLong)
+        : draws.answers.keep(spec, input, read);
   }
 
   long nextId(Lifeline lifeline) {

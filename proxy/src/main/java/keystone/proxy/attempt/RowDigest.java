@@ -1,25 +1,69 @@
 package keystone.proxy.attempt;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.math.BigInteger;
 import java.security.MessageDigest;
+import java.util.function.Consumer;
 import keystone.model.Digests;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.ValueCodec;
+import keystone.query.graph.Read;
 
 /**
- * Stands for the rows that a read has given, whatever their order and their chunks.
- *
- * @param sum of each row's SHA-256
+ * Stands for the rows that a read has given, whatever their chunks. Their order counts only if it
+ * is the stable one, in which a row's place tells whose it is.
  */
-record RowDigest(long rows, BigInteger sum) {
-  static final RowDigest EMPTY = new RowDigest(0, BigInteger.ZERO);
+final class RowDigest {
+  private final boolean isOfCounts;
+  private final boolean isStable;
+  private final long salt;
+  private final Int2LongOpenHashMap rowsByInput = new Int2LongOpenHashMap(0);
+  private long rows;
 
-  /** Adds a chunk. The salt keeps a writer from choosing other rows with the same sum. */
-  RowDigest plus(Rows chunk, boolean isOfCounts, boolean withWholeRows, long salt) {
+  /** Of each row's SHA-256. */
+  private BigInteger sum = BigInteger.ZERO;
+
+  /** The salt keeps a writer from choosing other rows with the same sum. */
+  RowDigest(ReadSpec spec, long salt) {
+    this(spec.projection().countOnly(), spec.limit().stable(), salt);
+  }
+
+  private RowDigest(boolean isOfCounts, boolean isStable, long salt) {
+    this.isOfCounts = isOfCounts;
+    this.isStable = isStable;
+    this.salt = salt;
+  }
+
+  /** An empty one, for another answer to the same read. */
+  RowDigest another() {
+    return new RowDigest(isOfCounts, isStable, salt);
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  boolean isSameAs(RowDigest other) {
+    return rows == other.rows && sum.equals(other.sum);
+  }
+
+  /** Adds a read's chunks until it has this many rows or they end, and hands each on. */
+  void addFrom(Read read, long enoughRows, Consumer<Rows> each) {
+    while (rows < enoughRows) {
+      Rows chunk = read.next();
+      if (chunk == null) {
+        return;
+      }
+      add(chunk);
+      each.accept(chunk);
+    }
+  }
+
+  void add(Rows chunk) {
     MessageDigest hash = Digests.sha256();
     ByteWriter out = new ByteWriter();
-    BigInteger total = sum;
     for (int group = 0; group < chunk.groupCount(); group++) {
       int alike = isOfCounts ? chunk.end(group) - chunk.start(group) : 1;
       for (int row = chunk.start(group); row < chunk.end(group); row += alike) {
@@ -29,16 +73,14 @@ record RowDigest(long rows, BigInteger sum) {
         out.writeVarInt(chunk.type(group));
         out.writeEnum(chunk.direction(group));
         if (!isOfCounts) {
+          out.writeVarLong(isStable ? rowsByInput.addTo(chunk.input(group), 1) : 0);
           writeColumns(chunk, row, out);
         }
-        if (withWholeRows && !chunk.wholeRows().isEmpty()) {
-          chunk.wholeRows().get(row).write(out);
-        }
         hash.update(out.array(), 0, out.size());
-        total = total.add(new BigInteger(hash.digest()).multiply(BigInteger.valueOf(alike)));
+        sum = sum.add(new BigInteger(hash.digest()).multiply(BigInteger.valueOf(alike)));
       }
     }
-    return new RowDigest(rows + chunk.size(), total);
+    rows += chunk.size();
   }
 
   private static void writeColumns(Rows chunk, int row, ByteWriter out) {
@@ -53,6 +95,9 @@ record RowDigest(long rows, BigInteger sum) {
     }
     for (int i = 0; i < chunk.propertyCount(); i++) {
       ValueCodec.write(out, chunk.property(i).get(row));
+    }
+    if (!chunk.wholeRows().isEmpty()) {
+      chunk.wholeRows().get(row).write(out);
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import keystone.model.ErrorCode;
 import keystone.model.VertexId;
@@ -118,20 +119,36 @@ public final class LockEscalation {
     lostNanos += ranNanos;
     boolean isTooLongForBoth = !isWorthAWait(2 * ranNanos);
     if (isTooLongForBoth || (losses >= LOSSES_BEFORE_ROWS && lostNanos >= STARVED_NANOS)) {
-      lockRows(conflict, ranNanos);
+      lockRows(conflict.changes(), ranNanos);
     }
     queueAt(isWorthAWait(ranNanos) && !holdsLock() ? conflict.element() : Conflict.NO_ELEMENT);
   }
 
   /** Locks the rows that it has lost on, for work that took so long before, if they would last. */
-  public void lockRows(Conflict conflict, long workNanos) {
+  public void lockRows(List<Change> refused, long workNanos) {
     if (isWorthAWait(workNanos)) {
-      rows.widen(conflict.changes(), lastPrepared, turn.makeTimeFor(2 * workNanos));
+      rows.widen(refused, lastPrepared, turn.makeTimeFor(2 * workNanos));
     } else {
       rows.release();
     }
     if (holdsLock()) {
       queueAt(Conflict.NO_ELEMENT);
+    }
+  }
+
+  /** As {@link #lockRows}, unless it has them. It keeps them only if a step then succeeds. */
+  public void lockRowsIf(List<Change> refused, long workNanos, BooleanSupplier step) {
+    if (rows.areHeld()) {
+      return;
+    }
+    lockRows(refused, workNanos);
+    if (rows.areHeld()) {
+      // A write that is still on its way would cost a whole run, so it gets one more round trip.
+      directory.awaitSnapshot(lifeline).release();
+      if (!step.getAsBoolean()) {
+        rows.release();
+        tellMeter();
+      }
     }
   }
 

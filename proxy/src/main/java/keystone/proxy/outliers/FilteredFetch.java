@@ -10,6 +10,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.read.ReadView;
+import keystone.query.graph.ForwardingRead;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  * A fetch that asks storage nodes only about possible outliers. The other vertices have the common
  * values, so either they all fail one of the fetch's tests, or their rows can be made here.
  */
-public final class FilteredFetch implements Read {
+public final class FilteredFetch extends ForwardingRead {
   private final int[] asked;
-  private final Read rest;
   private @Nullable Rows madeHere;
 
   /**
@@ -43,8 +43,8 @@ public final class FilteredFetch implements Read {
   }
 
   private FilteredFetch(int[] asked, Read rest, @Nullable Rows madeHere) {
+    super(rest);
     this.asked = asked;
-    this.rest = rest;
     this.madeHere = madeHere;
   }
 
@@ -153,25 +153,10 @@ public final class FilteredFetch implements Read {
       madeHere = null;
       return rows;
     }
-    rows = rest.next();
+    rows = source.next();
     if (rows != null) {
       rows.renumberInputs(asked);
     }
     return rows;
-  }
-
-  @Override
-  public int nodesAsked() {
-    return rest.nodesAsked();
-  }
-
-  @Override
-  public int coldReads() {
-    return rest.coldReads();
-  }
-
-  @Override
-  public void close() {
-    rest.close();
   }
 }

@@ -76,6 +76,11 @@ public final class IdempotencyKey {
     graph.writes().putVertex(record, UsedKeys.row(nowMillis));
   }
 
+  /** Takes back the mark of an early prepare, whose writes may since have cancelled out. */
+  public void unmark(Graph graph) {
+    graph.writes().forget(record);
+  }
+
   /** Lets the key outlive the loss of its partition wherever the transaction does (Q6). */
   public void addWitnesses(Collection<List<Change>> shares) {
     UsedKeys.addWitnesses(record, shares);

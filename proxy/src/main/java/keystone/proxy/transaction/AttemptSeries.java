@@ -30,7 +30,6 @@ import keystone.proxy.retry.NoRoom;
 import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
-import keystone.proxy.retry.TooOld;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
@@ -42,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * the client notices only the delay.
  */
 final class AttemptSeries {
-  /** Enough for its locks to widen from rows to labels. */
-  private static final int MOST_MOVES = 3;
 
   final Lifeline lifeline;
   final TransactionMeter meter;
@@ -65,6 +62,9 @@ final class AttemptSeries {
 
   /** Null until it writes. */
   private @Nullable LockEscalation locks;
+
+  /** Null until it prepares. */
+  private @Nullable Overtaking overtaking;
 
   AttemptSeries(
       TransactionServices services,
@@ -161,6 +161,9 @@ final class AttemptSeries {
       if (locks != null) {
         locks.endStep();
       }
+      if (overtaking != null) {
+        overtaking.endStep();
+      }
     }
   }
 
@@ -252,21 +255,19 @@ final class AttemptSeries {
   /** Returns false if there are none. */
   boolean prepareWrites(Attempt current) {
     meter.stop();
+    if (idempotencyKey != null) {
+      idempotencyKey.unmark(current);
+    }
     boolean usesKey = idempotencyKey != null && !current.writes().cancelsOut();
     List<Change> changes = current.finalChanges(usesKey ? idempotencyKey : null);
     if (changes.isEmpty()) {
       return false;
     }
-    for (int moves = 0; ; moves++) {
-      try {
-        locks().prepare(current, changes, history.isReplayable());
-        return true;
-      } catch (Conflict | TooOld reason) {
-        if (moves == MOST_MOVES || !current.mayMove() || !tryToOvertake(current, reason)) {
-          throw reason;
-        }
-      }
+    if (overtaking == null) {
+      overtaking = new Overtaking(graph.loop(), meter, locks());
     }
+    overtaking.prepare(current, changes, history.isReplayable());
+    return true;
   }
 
   /** The attempt in which a statement has just succeeded. */
@@ -293,30 +294,6 @@ final class AttemptSeries {
     }
     meter.close();
     services.watchdog().forget(lifeline);
-  }
-
-  /**
-   * Moves a long attempt past what it has lost to (I5). A first move shows that this can be done,
-   * and how long it takes, before any rival has to wait for one.
-   */
-  private boolean tryToOvertake(Attempt current, RetryReason reason) {
-    long begunNanos = graph.loop().nowNanos();
-    if (!tryToMove(current)) {
-      return false;
-    }
-    if (reason instanceof Conflict conflict) {
-      locks().lockRows(conflict, graph.loop().nowNanos() - begunNanos);
-      return tryToMove(current);
-    }
-    return true;
-  }
-
-  private boolean tryToMove(Attempt current) {
-    meter.start();
-    boolean moved = current.tryToMove();
-    meter.stop();
-    version = current.snapshot().version();
-    return moved;
   }
 
   /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
@@ -357,12 +334,16 @@ final class AttemptSeries {
     if (retries != null && retries.forgoesBlindness()) {
       fresh.writes().noteCatalogRead();
     }
-    if (retries != null && retries.expectsLongRun()) {
-      fresh.logReads();
-    }
+
     Administration.requireFormed(snapshot);
     meter.start();
     client.reviewRights();
+    if (retries != null && retries.expectsLongRun()) {
+      fresh.logReads();
+    }
+    if (overtaking != null) {
+      overtaking.guide(fresh);
+    }
     if (idempotencyKey != null) {
       client.clearance().admit(PreparedStatement.Kind.WRITE);
       idempotencyKey.requireUnused(fresh);

@@ -91,6 +91,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   @Override
   public Summary run(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
+    attempts.inputs.keepOrder();
     return timed(statement, parameters, sink, false);
   }
 

@@ -9,6 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
@@ -27,7 +31,6 @@ import keystone.model.read.Rows;
 import keystone.model.value.EdgeValue;
 import keystone.query.batch.Batch;
 import keystone.query.graph.Footprint;
-import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +72,13 @@ public final class Entities {
   private final Set<Long> goneEdges = new HashSet<>();
   private boolean keepsStamps;
 
+  /** Null unless rows are fetched in parts. */
+  private final @Nullable RowParts parts;
+
   Entities(Execution execution) {
     this.execution = execution;
     this.memory = execution.reserve();
+    this.parts = execution.graph().mayMove() ? new RowParts(execution, memory) : null;
   }
 
   /** Fetches, in one round, the vertices in these columns that are not yet known. */
@@ -83,38 +90,64 @@ public final class Entities {
           vertices.add(vertex);
         }
       }
+      if (parts != null) {
+        // Each column is likely to be asked for other properties.
+        load(vertices);
+        vertices.clear();
+      }
     }
     load(vertices);
   }
 
   /**
-   * Fetches those of these vertices that are not yet known, in one round for each batch of them.
+   * Fetches those of these vertices that are not yet known, in one round for each batch of them. If
+   * rows are fetched in parts, that waits for their use.
    */
   public void load(List<VertexId> vertices) {
+    if (parts == null) {
+      inBatches(vertices, this::fetch);
+    } else {
+      inBatches(
+          vertices,
+          some -> {
+            // Whether a write is blind does not depend on how its rows are fetched.
+            execution.graph().writes().noteRead(WHOLE_ROWS, columnOf(some));
+            parts.expect(some);
+          });
+    }
+  }
+
+  /** Makes room for those that are not yet known, and hands them over. */
+  private void inBatches(List<VertexId> vertices, Consumer<List<VertexId>> taker) {
     if (missingAmong(vertices).isEmpty()) {
       return;
     }
     makeRoom();
     List<VertexId> missing = List.copyOf(new LinkedHashSet<>(missingAmong(vertices)));
     for (int from = 0; from < missing.size(); from += Batch.ROWS) {
-      List<VertexId> some = missing.subList(from, Math.min(missing.size(), from + Batch.ROWS));
-      try (Read read =
-          execution.open(
-              WHOLE_ROWS, ReadInput.of(VertexColumn.of(some.toArray(VertexId[]::new))))) {
-        for (Rows rows = read.next(); rows != null; rows = read.next()) {
-          for (int group = 0; group < rows.groupCount(); group++) {
-            remember(some.get(rows.input(group)), rows.wholeRows().get(group));
-          }
+      taker.accept(missing.subList(from, Math.min(missing.size(), from + Batch.ROWS)));
+    }
+  }
+
+  private void fetch(List<VertexId> vertices) {
+    try (Read read = execution.open(WHOLE_ROWS, ReadInput.of(columnOf(vertices)))) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int group = 0; group < rows.groupCount(); group++) {
+          remember(vertices.get(rows.input(group)), rows.wholeRows().get(group));
         }
       }
     }
+  }
+
+  static VertexColumn columnOf(List<VertexId> vertices) {
+    return VertexColumn.of(vertices.toArray(VertexId[]::new));
   }
 
   /** As {@link #load}, for vertices that may no longer exist. */
   void loadOrMarkDeleted(List<VertexId> vertices) {
     // What is known already may be forgotten to make room, and is not missing for that.
     List<VertexId> missing = missingAmong(vertices);
-    load(missing);
+    inBatches(missing, this::fetch);
     missing.stream().filter(this::isMissing).forEach(this::markGone);
   }
 
@@ -143,6 +176,9 @@ public final class Entities {
   public void makeRoom() {
     if (vertexRows.size() > REMEMBERED_VERTICES || memory.bytes() > REMEMBERED_BYTES) {
       vertexRows.clear();
+      if (parts != null) {
+        parts.clear();
+      }
       memory.release();
     }
   }
@@ -156,20 +192,31 @@ public final class Entities {
 
   /** A vertex's stored properties, which leave out its key. Fetches them if need be. */
   public PropertyMap row(VertexId vertex) {
-    return row(vertex, Graph.EVERY_PROPERTY);
-  }
-
-  /** The same, for a caller that looks only at one property, and at marks. */
-  private PropertyMap row(VertexId vertex, int property) {
     if (isMissing(vertex)) {
-      load(List.of(vertex));
+      inBatches(parts == null ? List.of(vertex) : parts.batchOf(vertex), this::fetch);
     }
-    execution.graph().noteUse(vertex, property);
     PropertyMap row = known(vertex);
     if (row == null && !goneVertices.contains(vertex)) {
       throw deleted("node");
     }
     return row == null ? PropertyMap.EMPTY : row;
+  }
+
+  /**
+   * For a caller that looks only at these properties, in ascending order. Others may be left out.
+   */
+  PropertyMap partOfRow(VertexId vertex, Supplier<IntStream> properties) {
+    return rowOr(vertex, some -> some.with(vertex, properties.get().toArray()));
+  }
+
+  /** The vertex's row, or just a part of it if rows are fetched so. */
+  private PropertyMap rowOr(VertexId vertex, Function<RowParts, @Nullable PropertyMap> part) {
+    if (parts == null || !isMissing(vertex)) {
+      return row(vertex);
+    }
+    load(List.of(vertex));
+    PropertyMap found = part.apply(parts);
+    return found == null ? row(vertex) : found;
   }
 
   public PropertyMap row(EdgeValue edge) {
@@ -285,14 +332,15 @@ public final class Entities {
   public @Nullable Object property(VertexId vertex, int property) {
     return isKey(vertex, property) && !isDeleted(vertex)
         ? vertex.keyValue()
-        : row(vertex, property).get(property);
+        : rowOr(vertex, some -> some.with(vertex, property)).get(property);
   }
 
   /** A vertex's labels. Fetches its row if need be. */
   public List<String> labels(VertexId vertex) {
     return goneVertices.contains(vertex)
         ? List.of()
-        : LabelMarks.labelsOf(vertex.label(), row(vertex, Catalog.UNKNOWN), execution.catalog());
+        : LabelMarks.labelsOf(
+            vertex.label(), rowOr(vertex, some -> some.withMarks(vertex)), execution.catalog());
   }
 
   /** All of a vertex's properties by name, its key among them. */
@@ -428,6 +476,9 @@ public final class Entities {
   void patched(VertexId vertex, PropertyMap patch) {
     vertexRows.computeIfPresent(vertex, (_, row) -> row.patched(patch));
     createdRows.computeIfPresent(vertex, (_, row) -> row.patched(patch));
+    if (parts != null) {
+      parts.patched(vertex, patch);
+    }
   }
 
   void changed(EdgeValue edge, PropertyMap row) {

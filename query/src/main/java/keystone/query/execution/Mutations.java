@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
@@ -199,7 +200,16 @@ public final class Mutations {
     PropertyMap stored = withoutKey(vertex, patch, replace);
     count(Counter.PROPERTIES_SET, patch.size() - stored.size());
     if (replace || removesAny(stored)) {
-      stored = effective(entities.row(vertex), stored, property -> replace && !isHidden(property));
+      PropertyMap row =
+          replace
+              ? entities.row(vertex)
+              : entities.partOfRow(
+                  vertex,
+                  () ->
+                      IntStream.range(0, patch.size())
+                          .filter(i -> patch.valueAt(i) == null)
+                          .map(patch::keyAt));
+      stored = effective(row, stored, property -> replace && !isHidden(property));
       guard.updating(vertex, entities::labels, stored);
     }
     if (stored.size() == 0) {

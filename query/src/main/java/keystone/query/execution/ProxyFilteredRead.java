@@ -14,6 +14,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.IndexedList;
 import keystone.query.graph.Footprint;
+import keystone.query.graph.ForwardingRead;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * values instead, and those are tested here, where the work is charged, takes turns and can be
  * stopped.
  */
-final class ProxyFilteredRead implements Read {
+final class ProxyFilteredRead extends ForwardingRead {
   /** A node takes some milliseconds over this many. No index looks up even a tenth as many. */
   private static final int MAX_SENT_ITEMS = 100_000;
 
@@ -32,17 +33,13 @@ final class ProxyFilteredRead implements Read {
 
   private final Execution execution;
   private final Projection wanted;
-  private final List<Filter> kept = new ArrayList<>();
+  private final List<Filter> kept;
   private final @Nullable VertexColumn fetched;
   private final Memory.Reservation tables;
-  private final Read read;
 
   ProxyFilteredRead(
       Execution execution, ReadSpec spec, ReadInput input, Function<ReadSpec, Read> open) {
-    this.execution = execution;
-    wanted = spec.projection();
-    fetched = spec instanceof ReadSpec.Fetch ? input.vertices() : null;
-    tables = execution.reserve();
+    List<Filter> kept = new ArrayList<>();
     List<Filter> sent = new ArrayList<>();
     long itemsLeft = MAX_SENT_ITEMS;
     long bytesLeft = MAX_SENT_BYTES;
@@ -60,7 +57,12 @@ final class ProxyFilteredRead implements Read {
       }
     }
     // A limit would be used up by rows that are dropped here.
-    read = open.apply(spec.with(sent, spec.limit().unbounded(), withTestedValues()));
+    super(open.apply(spec.with(sent, spec.limit().unbounded(), withTestedValues(spec, kept))));
+    this.execution = execution;
+    this.kept = kept;
+    wanted = spec.projection();
+    fetched = spec instanceof ReadSpec.Fetch ? input.vertices() : null;
+    tables = execution.reserve();
   }
 
   static boolean isNeededFor(ReadSpec spec) {
@@ -89,11 +91,12 @@ final class ProxyFilteredRead implements Read {
   }
 
   /** After the wanted properties comes one for each kept filter that is not on the key. */
-  private Projection withTestedValues() {
+  private static Projection withTestedValues(ReadSpec spec, List<Filter> kept) {
+    Projection wanted = spec.projection();
     int[] tested =
         kept.stream().mapToInt(Filter::property).filter(at -> at != Filter.KEY).toArray();
     return new Projection(
-        wanted.vertices() || (fetched == null && tested.length < kept.size()),
+        wanted.vertices() || (!(spec instanceof ReadSpec.Fetch) && tested.length < kept.size()),
         wanted.edgeIds(),
         IntStream.concat(Arrays.stream(wanted.properties()), Arrays.stream(tested)).toArray(),
         wanted.wholeRows(),
@@ -102,7 +105,7 @@ final class ProxyFilteredRead implements Read {
 
   @Override
   public @Nullable Rows next() {
-    for (Rows all = read.next(); all != null; all = read.next()) {
+    for (Rows all = source.next(); all != null; all = source.next()) {
       Rows passed = passing(all);
       if (passed.groupCount() > 0) {
         return passed;
@@ -149,18 +152,8 @@ final class ProxyFilteredRead implements Read {
   }
 
   @Override
-  public int nodesAsked() {
-    return read.nodesAsked();
-  }
-
-  @Override
-  public int coldReads() {
-    return read.coldReads();
-  }
-
-  @Override
   public void close() {
-    read.close();
+    super.close();
     tables.release();
   }
 }

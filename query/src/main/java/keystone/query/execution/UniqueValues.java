@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
@@ -227,7 +228,20 @@ public final class UniqueValues {
       return entities.isDeleted(edge) ? null : entities.row(edge).unredacted();
     }
     VertexId vertex = (VertexId) element;
-    return entities.isDeleted(vertex) ? null : entities.row(vertex).unredacted();
+    if (entities.isDeleted(vertex)) {
+      return null;
+    }
+    // Only a whole row brings along what is hidden.
+    return execution.graph().visibility().hidesAnything()
+        ? entities.row(vertex).unredacted()
+        : entities.partOfRow(vertex, () -> inputsOf(vertex)).unredacted();
+  }
+
+  private IntStream inputsOf(VertexId vertex) {
+    return coversOf(vertex).stream()
+        .flatMapToInt(cover -> IntStream.of(cover.inputs()))
+        .distinct()
+        .sorted();
   }
 
   /** Call it for a new edge whose start has been given its key. */

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * KeystoneException}, which ends the statement.
  */
 public interface Graph {
-  /** For {@link #noteUse}. */
-  int EVERY_PROPERTY = Integer.MIN_VALUE;
 
   /** A vertex with more edge halves is never deleted in one transaction, if it can be staged. */
   int MOST_HALVES_AT_ONCE = 100_000;
@@ -97,10 +95,12 @@ public interface Graph {
   WriteSet writes();
 
   /**
-   * Must hear of each property that a statement takes from a whole row, after its fetch, apart from
-   * the marks of labels. The others may have changed by the time of its commit (I5).
+   * Whether the run will be kept for a later version if all that it has read is the same there
+   * (I5). It then does well to read no more, and no sooner, than it needs.
    */
-  default void noteUse(VertexId vertex, int property) {}
+  default boolean mayMove() {
+    return false;
+  }
 
   /** Whether a later statement may yet give an element what a constraint requires. */
   default boolean mayRunMoreStatements() {

@@ -22,6 +22,7 @@ final class Fetch {
   private final Execution execution;
   private final VertexRead target;
   private final int[] tokens;
+  private final boolean bringsWholeRows;
   private final VertexColumn distinct;
   // For each row of the batch, its vertex's number, or -1.
   private final int[] inputOf;
@@ -33,6 +34,7 @@ final class Fetch {
   Fetch(Execution execution, VertexRead target, VertexColumn vertices) {
     this.execution = execution;
     this.target = target;
+    bringsWholeRows = target.wantsWholeRows() && !execution.graph().mayMove();
     tokens = target.properties().tokens(execution, 0);
     inputOf = new int[vertices.size()];
     distinct = VertexSet.number(vertices, inputOf).vertices();
@@ -48,7 +50,7 @@ final class Fetch {
     ReadSpec spec =
         new ReadSpec.Fetch(
             PushedFilter.resolve(target.filters(), execution),
-            new Projection(false, false, tokens, target.wantsWholeRows(), false));
+            new Projection(false, false, tokens, bringsWholeRows, false));
     return target.mayBeAbsent()
         ? execution.open(spec, ReadInput.of(distinct))
         : execution.open(spec, ReadInput.of(distinct), Guess.KNOWN);
@@ -59,7 +61,7 @@ final class Fetch {
     if (read == null) {
       return true;
     }
-    if (target.wantsWholeRows()) {
+    if (bringsWholeRows) {
       execution.entities().makeRoom();
     }
     Memory.Scope scope = execution.memory().scope();
@@ -71,7 +73,7 @@ final class Fetch {
       }
       for (int group = 0; group < rows.groupCount(); group++) {
         answerOf[rows.input(group)] = ++received;
-        if (target.wantsWholeRows()) {
+        if (bringsWholeRows) {
           execution
               .entities()
               .remember(distinct.get(rows.input(group)), rows.wholeRows().get(group));
@@ -128,7 +130,7 @@ final class Fetch {
 
   /** Whether the one property wanted turns out to be the key of every vertex. */
   private boolean needsOnlyKeys() {
-    if (target.dropsRows() || target.wantsWholeRows() || tokens.length != 1) {
+    if (target.dropsRows() || bringsWholeRows || tokens.length != 1) {
       return false;
     }
     for (int row = 0; row < distinct.size(); row++) {

@@ -1,10 +1,13 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +36,32 @@ final class OwnedPrepareTest {
     assertThat(begin(LINK, unlink, "CALL keystone.expireBefore('SENT', 'ts', 1)").commit())
         .isEqualTo("ok");
     assertThat(cluster.run(0, STATE)).isEqualTo("[1, 2, 0]");
+  }
+
+  @Test
+  void anEarlyPrepareUsesUpAKeyOnlyIfSomeWriteStands() {
+    cluster.run(0, "CREATE (:Brief {id: 0})");
+    commitWithKey("MERGE (:Brief {id: 1})", "MATCH (b:Brief {id: 1}) DELETE b");
+    commitWithKey("MERGE (:Brief {id: 2})", "MERGE (:Brief {id: 3})");
+
+    assertThatThrownBy(() -> commitWithKey("CREATE (:Brief {id: 4})"))
+        .hasMessageContaining("has already been applied");
+    assertThat(cluster.run(0, "MATCH (b:Brief) RETURN sum(b.id)")).isEqualTo("[5]");
+  }
+
+  private void commitWithKey(String... statements) {
+    TransactionOptions keyed = new TransactionOptions(false, 0, Map.of("idempotencyKey", "once"));
+    cluster.await(
+        cluster.start(
+            1,
+            keyed,
+            transaction -> {
+              for (String statement : statements) {
+                CalmCluster.step(transaction, statement, Map.of());
+              }
+              transaction.commit();
+              return true;
+            }));
   }
 
   @Test

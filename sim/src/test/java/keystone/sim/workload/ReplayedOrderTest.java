@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,14 +43,28 @@ final class ReplayedOrderTest {
   }
 
   @ParameterizedTest
-  @Tag("known-issue")
   @ValueSource(
       strings = {
         ONE + "RETURN collect(m.id)",
         ONE + "RETURN m.id ORDER BY m.missing",
-        ONE + "SET m.seen = true RETURN m.id"
+        ONE + "SET m.seen = true RETURN m.id",
+        EACH + "MATCH (m)<--(n) RETURN k, collect([m.id, n.id])",
+        ONE + "CREATE (m)-[made:T]->(c:Counted) RETURN m.id, id(made), id(c)",
+        "MATCH (n:N {id: 0}) RETURN [(n)-->(m) | m.x]"
       })
   void norInAListAmongTiesOrInAWrite(String statement) {
+    assertThat(commitAfter(statement, () -> flushUntilReordered(ONE + "RETURN m.id")))
+        .isEqualTo("ok");
+    assertThat(cluster.run(0, "MATCH (c:Counter) RETURN c.n")).isEqualTo("[2]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void norAfterMoreReadsThanAreKept() {
+    String statement =
+        "UNWIND range(1, 80000) AS id OPTIONAL MATCH (n:N {id: id * 1000000007}) WITH count(n) AS k "
+            + HOP
+            + "RETURN collect(m.id)";
     String outcome = commitAfter(statement, () -> flushUntilReordered(ONE + "RETURN m.id"));
 
     assertThat(outcome).matches("ok|CONFLICT.*");
@@ -65,6 +80,8 @@ final class ReplayedOrderTest {
         "MATCH (n:N) RETURN n.id ORDER BY n.x",
         "MATCH (n:N) RETURN n.x LIMIT 10",
         "MATCH (n:N) RETURN n.x SKIP 0",
+        "MATCH (n:N) WITH n.x AS x SKIP 0 RETURN collect(x)",
+        "UNWIND [0, 1] AS k MATCH (n:N {id: k}) RETURN collect(n.x)",
         "MATCH (n:N) WITH n LIMIT 10 MATCH (n)-->(m) RETURN n.x, m.id, count(*)",
         "UNWIND [1] AS k MATCH (n:N) WITH n LIMIT 10 RETURN n.x, count(*)",
         "CALL () { MATCH (n:N) RETURN n.x AS x LIMIT 10 } RETURN x",

@@ -142,6 +142,34 @@ final class SlowUpdateTest {
     assertThat(cluster.catalog().locks()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"REMOVE a.mail | [1, null]", "SET a.mail = a.mail + 1 | [1, 1001]"})
+  void alsoIfItRemovesAPropertyOrChangesAUniqueOne(String more, String result) {
+    cluster.run(1, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.mail IS UNIQUE");
+    cluster.run(1, ACCOUNT + "SET a.mail = 1000");
+    CompletableFuture<String> update =
+        start(0, ACCOUNT + more + " WITH 0 AS done " + afterHops(80));
+    touchUntilDone(update, 1);
+
+    assertThat(update).isCompleted();
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score, a.mail")).isEqualTo(result);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void alsoWhileOthersKeepMakingNames() {
+    CompletableFuture<String> update = start(0, afterHops(80));
+    for (int i = 0; !update.isDone(); i++) {
+      runRival(1, ACCOUNT + "SET a.new" + i + " = 0");
+      cluster.simulation.runFor(Duration.ofSeconds(4));
+    }
+
+    assumeTrue(!update.isCompletedExceptionally(), "Known issue: no run moves past a new name");
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
+  }
+
   @Test
   void aLongOneMissesNoChangeOfARowThatItCopies() {
     CompletableFuture<String> update =
@@ -195,8 +223,8 @@ final class SlowUpdateTest {
   /** In an overload, a quick statement's runs take as long. */
   @Test
   void oneThatKeepsLosingLongRunsMayBeRetried() {
-    CompletableFuture<String> update = start(0, afterHops(80));
-    int increments = incrementUntilDone(update);
+    CompletableFuture<String> update = start(0, beforeHops(80));
+    int increments = incrementUntilDone(1, update);
 
     assertThat(update).isDone();
     assertConflict(update);
@@ -204,11 +232,25 @@ final class SlowUpdateTest {
     assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "1, true"})
+  void aLongOneCommitsIfItReadsWhatKeepsChangingNearItsEnd(int rivalsProxy, boolean explicit) {
+    CompletableFuture<String> update =
+        explicit ? startExplicit(afterHops(80)) : start(0, afterHops(80));
+    int increments = incrementUntilDone(rivalsProxy, update);
+
+    assertThat(update).isCompleted();
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[" + (increments + 1) + "]");
+    assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(3));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.catalog().locks()).isEmpty();
+  }
+
   @Test
   @Tag("known-issue")
-  void aLongOneCommitsThoughWhatItReadsKeepsChanging() {
-    CompletableFuture<String> update = start(0, afterHops(80));
-    int increments = incrementUntilDone(update);
+  void aLongOneCommitsThoughWhatItReadsFirstKeepsChanging() {
+    CompletableFuture<String> update = start(0, beforeHops(80));
+    int increments = incrementUntilDone(1, update);
 
     assumeTrue(
         !update.isCompletedExceptionally(),
@@ -233,11 +275,18 @@ final class SlowUpdateTest {
 
   /** An explicit transaction's commit loses at once, and so takes a turn for a long replay. */
   @ParameterizedTest
-  @CsvSource({"99, false, false", "99, true, false", "50, false, true", "50, true, true"})
+  @CsvSource({
+    "99, false, false",
+    "99, true, false",
+    "99, false, true",
+    "99, true, true",
+    "50, false, true",
+    "50, true, true"
+  })
   void aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds(
       int hops, boolean explicit, boolean commits) {
-    CompletableFuture<String> update =
-        explicit ? startExplicit(afterHops(hops)) : start(0, afterHops(hops));
+    String statement = commits ? afterHops(hops) : beforeHops(hops);
+    CompletableFuture<String> update = explicit ? startExplicit(statement) : start(0, statement);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     touch(1);
     long longestNanos = 0;
@@ -249,7 +298,7 @@ final class SlowUpdateTest {
           List.of(start(0, ACCOUNT + SCORE), start(0, ACCOUNT + SCORE));
       increments.addAll(rivals);
       for (int tenths = 0; !rivals.stream().allMatch(CompletableFuture::isDone); tenths++) {
-        if (commits && tenths == 30) {
+        if (hops == 50 && tenths == 30) {
           // The update has its turn, loses even so, and goes on to a lock.
           var _ = start(1, ACCOUNT + "SET a.seen = timestamp()");
         }
@@ -260,7 +309,9 @@ final class SlowUpdateTest {
 
     assertThat(increments).noneMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(Duration.ofNanos(longestNanos)).isPositive().isLessThan(Duration.ofSeconds(12));
-    if (!commits) {
+    if (commits) {
+      assertThat(update).isCompleted();
+    } else {
       assertConflict(update);
     }
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score"))
@@ -289,6 +340,11 @@ final class SlowUpdateTest {
     return ACCOUNT + "MATCH (a)-[:T*" + hops + "]->(b) SET a.score = a.score + 1 + b.seen";
   }
 
+  /** Where its hops start depends on the score. */
+  private static String beforeHops(int hops) {
+    return ACCOUNT + "MATCH (:A {id: sign(a.score + 1)})-[:T*" + hops + "]->(b) " + SCORE;
+  }
+
   private long holder() {
     return cluster.catalog().locks().stream().mapToLong(CatalogLock::worker).findAny().orElse(0);
   }
@@ -309,22 +365,22 @@ final class SlowUpdateTest {
     cluster.simulation.runFor(Duration.ofSeconds(1));
   }
 
-  private int incrementUntilDone(CompletableFuture<String> update) {
+  private int incrementUntilDone(int proxy, CompletableFuture<String> update) {
     int increments = 0;
     for (; increments < 1_000 && !update.isDone(); increments++) {
-      runRival(ACCOUNT + SCORE);
+      runRival(proxy, ACCOUNT + SCORE);
       cluster.simulation.runFor(Duration.ofMillis(50));
     }
     return increments;
   }
 
   private void touch(int id) {
-    runRival("MATCH (a:A {id: " + id + "}) SET a.seen = timestamp()");
+    runRival(1, "MATCH (a:A {id: " + id + "}) SET a.seen = timestamp()");
   }
 
-  private void runRival(String statement) {
+  private void runRival(int proxy, String statement) {
     long startNanos = cluster.simulation.nowNanos();
-    cluster.run(1, statement);
+    cluster.run(proxy, statement);
     longestWaitNanos = Math.max(longestWaitNanos, cluster.simulation.nowNanos() - startNanos);
   }
 
