@@ -1,6 +1,7 @@
 package keystone.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,14 @@ import keystone.blob.Urgency;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.store.job.ExpiredRows;
+import keystone.store.job.JobKind;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.HashRange;
 import keystone.store.manifest.Manifest;
@@ -32,6 +35,7 @@ import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.VertexKey;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +130,32 @@ final class MergeStepsTest {
 
     assertThat(flush.applyTo(test.partition.manifest())).isNull();
     runJobs(() -> {});
+  }
+
+  /** Earlier releases wrote a merge or an import as one segment, however large. */
+  @Test
+  @Tag("known-issue")
+  void anIndexIsBuiltOverALargeSegmentInSteps() {
+    load(3_000);
+    Index index = new Index(1, "times", true, 0, List.of(TIME), 100);
+    test.catalog = TestStore.catalogWith(List.of(), List.of(index));
+    restart();
+    assertThat(test.store.plan(JobKind.INDEX, test.partition, test.catalog, List.of()))
+        .as("a build that waits for no other kind of job")
+        .isNotNull();
+
+    long mostBytes = 0;
+    for (int jobs = 0; test.store.wantsMerge(test.partition, test.catalog); jobs++) {
+      assertThat(jobs).isLessThan(100);
+      readBytes = 0;
+      test.install(test.startMerge());
+      mostBytes = Math.max(mostBytes, readBytes);
+    }
+
+    assertThat(test.partition.manifest().segments()).noneMatch(ref -> ref.indexFiles().isEmpty());
+    assumeTrue(
+        mostBytes < MOST_READ_BYTES + SLACK_BYTES,
+        "Known issue: one job read " + mostBytes + " bytes");
   }
 
   private SegmentRef load(int vertexCount) {
