@@ -15,8 +15,10 @@ failed. Restores and hand-overs go by their source's markers, and a restore refu
 Failing at the first 503 would halve each attempt's chances on a store that throttles half of all requests, since a refused upload closes its
 connection. So the read is first repeated up to four times, within 0.6 s.
 
-**Repair.** The next backup finds a misplaced object listed but unreadable, and fails, as does `restore --check`. A cluster never counted such an
-upload, since each is read back (B7).
+**Repair (K12).** A misplaced plan or description failed every later backup, since it was listed but could not be read. A backup now first moves
+misplaced objects to their endpoints, at the cost of one more listing if there are several. The first draft would have deleted an object that
+appeared between the listings of two addresses of one store. `BucketBackupTest` has both cases, and each failed without its code. A cluster's own
+bucket needs no repair, since an upload counts only once it has been read back (B7).
 
 **Cost.** While a store throttles every read of the marker, new connections carry no change. A restore without `--source-cluster` looks for its
 point twice, first only to learn whose markers count. Neither was timed.

@@ -148,6 +148,12 @@ public final class BucketBackup {
     try (EndpointList endpoints = new EndpointList(target)) {
       endpoints.forget();
       boolean established = endpoints.check();
+      if (established) {
+        endpoints.moveMisplaced(object ->
+            BucketLayout.clusterOf(object) != 0
+                && !Markers.isMarkerOrVote(object)
+                && !hasClaim(BucketLayout.clusterOf(object)));
+      }
       BucketContents contents = new BucketContents(target);
       // Another worker may have begun meanwhile.
       if (!established && !endpoints.check()) {

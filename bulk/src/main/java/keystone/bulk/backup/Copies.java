@@ -100,6 +100,20 @@ record Copies(BackupFolder folder) {
     }
   }
 
+  /** Copies an object's bytes as they are. */
+  static void transfer(BlobStore from, BlobInfo object, BlobStore to) {
+    BlobSink sink = new BlobSink(to, object.name(), Priority.DURABILITY, Copies::await);
+    try {
+      for (long offset = 0; offset < object.sizeBytes(); offset += PIECE_BYTES) {
+        sink.write(piece(from, object.name(), offset, object.sizeBytes()));
+      }
+      sink.finish();
+    } catch (RuntimeException e) {
+      sink.abort();
+      throw e;
+    }
+  }
+
   /** The whole of a listed object, unless it has been deleted since. */
   static Optional<byte[]> unlessGone(BlobStore blobs, BlobInfo object) {
     return await(

@@ -91,6 +91,47 @@ final class EndpointList implements AutoCloseable {
     putOnEach(_ -> list);
   }
 
+  /**
+   * Moves the objects that a misled connection has put on another endpoint to their own. Call it
+   * only once {@link #check} has found this list recorded.
+   */
+  void moveMisplaced(Predicate<String> isOfBackups) {
+    if (endpoints.size() == 1) {
+      return;
+    }
+    List<Set<String>> found = list("");
+    for (int position = 0; position < found.size(); position++) {
+      for (String name : found.get(position)) {
+        int home = Endpoint.indexOf(name, found.size());
+        if (!found.get(home).contains(name)
+            && isOfBackups.test(name)
+            && !hasPlace(found.get(position), home)) {
+          move(name, endpoints.get(position).store(), endpoints.get(home).store());
+        }
+      }
+    }
+  }
+
+  /** Two endpoints may be one store, whose listings differ only because time has passed. */
+  private boolean hasPlace(Set<String> listing, int position) {
+    return listing.stream()
+        .anyMatch(name -> name.startsWith(FOLDER) && name.endsWith(place("", position)));
+  }
+
+  private static void move(String name, BlobStore from, BlobStore to) {
+    try {
+      Copies.find(from, name).ifPresent(object -> Copies.transfer(from, object, to));
+    } catch (BulkException e) {
+      // Another worker may have moved it meanwhile.
+      if (Copies.find(from, name).isPresent()) {
+        throw e;
+      }
+    }
+    if (Copies.find(to, name).isPresent()) {
+      Copies.await(from.delete(name));
+    }
+  }
+
   @Override
   public void close() {
     endpoints.forEach(endpoint -> endpoint.store().close());

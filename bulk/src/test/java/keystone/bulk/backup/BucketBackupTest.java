@@ -225,6 +225,64 @@ final class BucketBackupTest {
   }
 
   @Test
+  void objectsThatWentToTheWrongEndpointAreMovedByTheNextBackup(@TempDir Path folder)
+      throws IOException {
+    try (BlobServer one = BlobServer.start(BlobSettings.loopback(folder.resolve("one")));
+        BlobServer two = BlobServer.start(BlobSettings.loopback(folder.resolve("two")));
+        BlobStore both = open(one, two);
+        BlobStore right = open(one);
+        BlobStore wrong = open(two)) {
+      long made =
+          first.holding(IntStream.range(0, 16).toArray()).backUp(both, "monday", ALL).version();
+      List<BlobInfo> misplaced =
+          right.list("").join().stream()
+              .filter(object -> !object.name().startsWith("history/endpoints/"))
+              .toList();
+      for (BlobInfo object : misplaced) {
+        Copies.transfer(right, object, wrong);
+        right.delete(object.name()).join();
+      }
+      assertThatThrownBy(() -> first.check(both, "monday")).isInstanceOf(RuntimeException.class);
+
+      first.holding(20).backUp(both, null, ALL);
+
+      assertThat(first.check(both, "monday")).isEqualTo(made);
+      assertThat(misplaced).allMatch(object -> Copies.find(wrong, object.name()).isEmpty());
+    }
+  }
+
+  @Test
+  void nothingIsMovedBetweenTwoAddressesOfOneStore() {
+    String late =
+        IntStream.range(0, 100)
+            .mapToObj(first::name)
+            .filter(name -> Endpoint.indexOf(name, 2) == 0)
+            .findFirst()
+            .orElseThrow();
+    put("history/endpoints/a-0-of-2", new byte[1]);
+    put("history/endpoints/a-1-of-2", new byte[1]);
+    BlobStore later =
+        new ForwardingBlobStore(vault) {
+          @Override
+          public CompletableFuture<List<BlobInfo>> list(String prefix) {
+            BucketBackupTest.this.put(late, new byte[1]);
+            return super.list(prefix);
+          }
+
+          @Override
+          public List<Endpoint> endpoints() {
+            return List.of(new Endpoint("vault", "one", vault), new Endpoint("vault", "two", this));
+          }
+        };
+
+    try (EndpointList endpoints = new EndpointList(later)) {
+      endpoints.moveMisplaced(late::equals);
+    }
+
+    assertThat(vault.names()).contains(late);
+  }
+
+  @Test
   void aListThatIsRecordedBetweenTwoListingsIsNotTakenForAnother() {
     MemoryBlobStore other = new MemoryBlobStore(Runnable::run);
     BlobStore slow =
