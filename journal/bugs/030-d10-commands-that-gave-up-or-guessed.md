@@ -20,7 +20,7 @@ failed. It now sends 0.58 MB, and takes 17 s.
 
 With the way back as slow, it still failed: the leader answered each late tick with the whole new catalog. It now gives a command's first copy
 time to arrive, and the restore takes 27 s. If that copy is lost with no broken connection, the command waits for up to 10 s. Proxies are
-answered as before. A catalog that takes over 20 s to come back would still time out, by reading.
+answered as before. A catalog that took over 20 s to come back [still timed out](030-found-a-slow-catalog-timed-commands-out.md).
 
 **Test.** `LargeCommandTest`. Its known issue delayed every tick with work by 6 s, whatever its size, which W16 must refuse. The delay is now
 that of half a megabit a second, 8 s for the same command. That failed before the fix.

@@ -57,13 +57,12 @@ public final class ClusterSession implements AutoCloseable {
     this.loop = loop;
     network = networks.apply(loop);
     this.directory = directory;
+    Downloads ofSession = new Downloads(networks.apply(home));
     core =
-        on(
-            home,
-            () ->
-                new ProxyCore(
-                    home, networks.apply(home), directory, null, TransactionLimits.DEFAULT));
+        on(home, () -> new ProxyCore(home, ofSession, directory, null, TransactionLimits.DEFAULT));
     proxyLoop = on(loop, () -> core.newLoop(loop, network));
+    // A far command may take minutes to get a large catalog, behind which all answers wait.
+    ofSession.onProgress(() -> loop.execute(proxyLoop::noteProgress));
     admin = on(loop, () -> new AdminClient(loop, network, directory));
     history = on(loop, () -> new HistoryClient(loop, network, directory, core::clusterId));
   }

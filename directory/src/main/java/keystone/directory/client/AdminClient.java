@@ -14,6 +14,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
+import keystone.wire.Receiver;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.AdminReply;
 import keystone.wire.directory.AdminRequest;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
   private static final long RESEND_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A reply counts as still arriving for so long after its latest bytes. */
+  private static final long GAP_NANOS = 20 * RESEND_NANOS;
+
   private record Call(AdminCommand command, CompletableFuture<ClusterStatus> result) {}
 
   private final Loop loop;
@@ -33,13 +37,15 @@ public final class AdminClient {
   private final LeaderLink link;
   private final Map<Long, Call> calls = new HashMap<>();
   private long office;
+  private long arrivingUntilNanos;
   private volatile @Nullable Standstill standstill;
 
   /** Call it on the loop, or before the loop has work. */
   public AdminClient(Loop loop, Network network, List<Address> members) {
     this.loop = loop;
     this.members = members;
-    this.link = new LeaderLink(network, members, this::receive);
+    this.link = new LeaderLink(network, members, new Replies());
+    arrivingUntilNanos = loop.nowNanos();
   }
 
   /** Why the directory does not serve, if a member has said so since a leader last answered. */
@@ -53,7 +59,8 @@ public final class AdminClient {
 
   /**
    * Applies a command, and gives the status just after it. The future fails with a {@link
-   * KeystoneException} if the command is refused, or if no leader answers in time.
+   * KeystoneException} if the command is refused, or if no leader answers in time. The time in
+   * which a large reply is arriving does not count.
    */
   public CompletableFuture<ClusterStatus> call(AdminCommand command, Duration timeout) {
     CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
@@ -68,6 +75,11 @@ public final class AdminClient {
   private void send(long id, long deadlineNanos) {
     Call call = calls.get(id);
     if (call == null) {
+      return;
+    }
+    if (loop.nowNanos() - arrivingUntilNanos < 0) {
+      // Each resend would put another copy of the whole image on a slow link.
+      loop.schedule(RESEND_NANOS, () -> send(id, deadlineNanos + RESEND_NANOS));
       return;
     }
     if (loop.nowNanos() - deadlineNanos > 0) {
@@ -86,7 +98,20 @@ public final class AdminClient {
     loop.schedule(RESEND_NANOS, () -> send(id, deadlineNanos));
   }
 
-  private void receive(Peer from, int tag, ByteReader body) {
+  private final class Replies implements Receiver {
+    @Override
+    public void receive(Peer from, int tag, ByteReader body) {
+      arrivingUntilNanos = loop.nowNanos();
+      take(from, tag, body);
+    }
+
+    @Override
+    public void arriving(Peer from) {
+      arrivingUntilNanos = loop.nowNanos() + GAP_NANOS;
+    }
+  }
+
+  private void take(Peer from, int tag, ByteReader body) {
     if (tag == Standstill.TAG) {
       standstill = Standstill.read(body);
     }

@@ -53,6 +53,11 @@ final class LeaderLink implements Receiver {
   }
 
   @Override
+  public void arriving(Peer from) {
+    receiver.arriving(from);
+  }
+
+  @Override
   public void disconnected(Peer peer) {
     if (peer.equals(leader)) {
       leader = null;

@@ -215,6 +215,11 @@ public final class ProxyLoop implements Database {
     return admission.everQueued();
   }
 
+  /** As {@link Watchdog#noteProgress}. */
+  public void noteProgress() {
+    watchdog.noteProgress();
+  }
+
   /** As {@link Watchdog#longSlices}. */
   public long longSlices() {
     return watchdog.longSlices();

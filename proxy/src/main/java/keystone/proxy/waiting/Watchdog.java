@@ -55,6 +55,11 @@ public final class Watchdog {
     }
   }
 
+  /** Starts the count of patience again in every wait for the cluster. */
+  public void noteProgress() {
+    watched.forEach(Lifeline::noteProgress);
+  }
+
   /** How many slices have gone to transactions that had had several. Any thread may ask. */
   public long longSlices() {
     return longSlices.get();

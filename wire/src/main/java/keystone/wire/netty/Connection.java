@@ -214,8 +214,13 @@ abstract class Connection implements Peer {
         bytes.release();
       }
       ByteReader frame;
+      boolean endedOne = false;
       while (isCurrent() && (frame = frames.next()) != null) {
+        endedOne = true;
         receiver.receive(Connection.this, frame.readByte(), frame);
+      }
+      if (!endedOne && isCurrent() && frames.isMidFrame()) {
+        receiver.arriving(Connection.this);
       }
     }
 

@@ -95,6 +95,10 @@ final class Frames {
     return frame;
   }
 
+  boolean isMidFrame() {
+    return greeted && start < end;
+  }
+
   private boolean takeAddressee(ByteReader frame) {
     if (frame.array()[frame.position()] != Addressee.TAG) {
       return false;

@@ -49,10 +49,16 @@ final class NettyNetworkTest {
         }
 
         @Override
+        public void arriving(Peer from) {
+          wasArriving = true;
+        }
+
+        @Override
         public void disconnected(Peer peer) {
           heard.add("disconnected");
         }
       };
+  private volatile boolean wasArriving;
   private final Address address;
   private final Network.Link link;
 
@@ -103,6 +109,15 @@ final class NettyNetworkTest {
     for (int i = 0; i < 2000; i++) {
       assertThat(heard.take()).isEqualTo(text(i));
     }
+  }
+
+  @Test
+  void aLargeMessageIsReportedWhileItArrives() throws InterruptedException {
+    new NettyNetwork(server).listen(address, ECHO);
+    send("x".repeat(4 << 20));
+
+    assertThat(heard.take()).hasSize(4 << 20);
+    assertThat(wasArriving).isTrue();
   }
 
   @Test
