@@ -57,6 +57,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   private @Nullable IncomingBody body;
   private boolean keepAlive;
   private boolean working;
+  private boolean sending;
 
   private HttpConnection(Site site, Predicate<String> hosts) {
     this.site = site;
@@ -106,7 +107,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && !working) {
+    // Netty fires the first event whether or not a reply is leaving, and the rest only if none is.
+    if (event instanceof IdleStateEvent idle && !working && !(sending && idle.isFirst())) {
       context.close();
     }
   }
@@ -178,6 +180,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   private ChannelFuture send(ChannelHandlerContext context, Reply reply, boolean keepAlive) {
     working = false;
+    sending = true;
     FullHttpResponse response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.body());
     HttpUtil.setContentLength(response, reply.body().readableBytes());
@@ -193,6 +196,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     reply.headers().forEach(response.headers()::set);
     return context
         .writeAndFlush(response)
+        .addListener(_ -> sending = false)
         .addListener(keepAlive ? _ -> forget() : ChannelFutureListener.CLOSE);
   }
 }
