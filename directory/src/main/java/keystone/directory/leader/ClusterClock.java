@@ -39,12 +39,16 @@ final class ClusterClock {
   private long reachedAtNanos;
   private ClusterTime time;
 
+  private final ReportedTime ofMembers = new ReportedTime();
+  private final ReportedTime ofNodes = new ReportedTime();
+
   ClusterClock(Loop loop, DirectoryState state, QuorumClock members) {
     this.loop = loop;
     this.state = state;
     this.members = members;
     long membersSeconds = members.seconds();
     time = new ClusterTime(membersSeconds, 0, 0);
+    ofMembers.hear(membersSeconds, loop.nowNanos());
     // Earlier leaders have agreed on these, unless a proxy's clock once put one in the future.
     reach(
         state.image().catalog().timeProperties().stream()
@@ -58,6 +62,22 @@ final class ClusterClock {
   /** As of the last {@link #check}. */
   ClusterTime time() {
     return time;
+  }
+
+  /**
+   * What history is dated by: this member's clock, as far as the members or the nodes bear it out.
+   */
+  long nowMillis() {
+    long own = loop.epochMillis();
+    long byMembers = ofMembers.bearOut(own, loop.nowNanos());
+    long byNodes = ofNodes.bearOut(own, loop.nowNanos());
+    return Math.abs(byNodes - own) < Math.abs(byMembers - own) ? byNodes : byMembers;
+  }
+
+  /** The same by the members alone, who follow no step ahead. */
+  long membersNowSeconds() {
+    return MILLISECONDS.toSeconds(
+        ofMembers.bearOut(SECONDS.toMillis(members.ownSeconds()), loop.nowNanos()));
   }
 
   void heard(Heartbeat heartbeat) {
@@ -85,10 +105,12 @@ final class ClusterClock {
             .toArray();
     int most = holders.size() / 2 + 1;
     long membersSeconds = members.seconds();
+    ofMembers.hear(membersSeconds, loop.nowNanos());
     if (heard.length < most) {
       time = new ClusterTime(membersSeconds, 0, 0);
       return;
     }
+    ofNodes.hear(heard[heard.length - most], loop.nowNanos());
     long nodesSeconds = Math.min(heard[heard.length - most], membersSeconds);
     if (nodesSeconds > countedSeconds()) {
       reach(nodesSeconds);

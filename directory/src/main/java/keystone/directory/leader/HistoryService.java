@@ -1,8 +1,5 @@
 package keystone.directory.leader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.List;
 import java.util.function.Supplier;
 import keystone.directory.consensus.ReplicatedLog;
@@ -12,6 +9,7 @@ import keystone.model.catalog.CutoffLog;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
+import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryRequest;
 
@@ -51,12 +49,12 @@ final class HistoryService {
             from.send(reply(request));
           }
         };
-    if (request.command() == null) {
+    HistoryCommand command = request.command();
+    if (command == null) {
       rounds.afterConfirmation(answer);
     } else {
-      rounds.propose(
-          new Command.ChangeHistory(
-              request.command(), timeMillis(), clock.time().membersSeconds()));
+      rounds.proposeDated(
+          () -> new Command.ChangeHistory(command, clock.nowMillis(), clock.membersNowSeconds()));
       rounds.afterNext(answer);
     }
   }
@@ -67,7 +65,7 @@ final class HistoryService {
         request.id(),
         state.version(),
         state.changedAt(),
-        timeMillis(),
+        clock.nowMillis(),
         clock.time(),
         state.nextId(),
         state.history().state(),
@@ -76,14 +74,5 @@ final class HistoryService {
         routes ? state.sessions().decisions() : NO_DECISIONS,
         routes ? lostPartitions.get() : List.of(),
         routes ? state.cutoffs() : CutoffLog.EMPTY);
-  }
-
-  /**
-   * The cluster's time is in whole seconds, and a moment old. This member's clock only refines it.
-   */
-  private long timeMillis() {
-    long own = loop.epochMillis();
-    long seconds = clock.time().nearestTo(MILLISECONDS.toSeconds(own));
-    return Math.clamp(own, SECONDS.toMillis(seconds), SECONDS.toMillis(seconds + 2));
   }
 }

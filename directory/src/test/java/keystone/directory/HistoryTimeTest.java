@@ -1,0 +1,68 @@
+package keystone.directory;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import keystone.directory.client.HistoryClient;
+import keystone.simkit.SimProcess;
+import keystone.wire.history.HistoryReply;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The times that restores choose by (A14). */
+final class HistoryTimeTest {
+  private final SimulatedCluster cluster = SimulatedCluster.ofNodes(4, 3);
+  private final SimProcess client = cluster.spawn("client");
+  private final HistoryClient history = new HistoryClient(client, client, cluster.members, () -> 0);
+  private final List<SimProcess> members =
+      Stream.of("d0", "d1", "d2").map(cluster::process).toList();
+  private final List<SimProcess> nodes = Stream.of("n0", "n1", "n2").map(cluster::process).toList();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPauseOfTheDirectoryDatesNothingEarly(int hoursAsleep) {
+    Stream.concat(members.stream(), nodes.stream())
+        .forEach(each -> each.setClockError(HOURS.toMillis(hoursAsleep)));
+    List<Long> errorsMillis = new ArrayList<>();
+    cluster
+        .simulation
+        .network()
+        .setTap((from, _, message) -> {
+          if (message instanceof HistoryReply reply) {
+            errorsMillis.add(reply.timeMillis() - cluster.process(from).epochMillis());
+          }
+          return true;
+        });
+    for (int round = 0; round < 10; round++) {
+      cluster.runMillis(3_037);
+      look();
+      var _ = history.look();
+      cluster.simulation.runFor(Duration.ofNanos(100_000L * round));
+      members.forEach(SimProcess::pause);
+      cluster.runMillis(6_000);
+      members.forEach(SimProcess::resume);
+      cluster.runMillis(1_000);
+    }
+    assertThat(errorsMillis).containsOnly(0L);
+  }
+
+  @Test
+  void aStepAheadCountsOnlyWhileTheNodesBearItOut() {
+    members.forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    for (long errorMillis : List.of(0L, HOURS.toMillis(1), 0L)) {
+      nodes.forEach(each -> each.setClockError(errorMillis));
+      cluster.runMillis(5_000);
+      assertThat(look().timeMillis() - client.epochMillis() - errorMillis)
+          .isBetween(-1_000L, 2_000L);
+    }
+  }
+
+  private HistoryReply look() {
+    return cluster.simulation.await(history.look(), SimulatedCluster.LIMIT);
+  }
+}
