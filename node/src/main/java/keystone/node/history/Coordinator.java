@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import keystone.blob.BlobInfo;
 import keystone.directory.client.HistoryClient;
 import keystone.node.bucket.BucketWatch;
 import keystone.runtime.Fiber;
+import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
+import keystone.store.history.Replay;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.history.HistoryCommand;
@@ -57,10 +60,24 @@ record Coordinator(
     return HistoryLayout.parse(Fiber.await(uploads.blobs().list(folder)));
   }
 
-  /** Deletes some of a folder's objects, a few at a time. */
+  Description describe(HistoryLayout.Entry entry) {
+    BlobInfo object = entry.object();
+    return Description.decode(
+        Fiber.await(
+            uploads
+                .blobs()
+                .get(object.name(), 0, Math.toIntExact(object.sizeBytes()), Replay.PATIENT)),
+        object.name());
+  }
+
   void delete(String folder, Predicate<HistoryLayout.Entry> isGarbage) {
+    delete(list(folder).stream().filter(isGarbage).toList());
+  }
+
+  /** A few at a time. */
+  void delete(List<HistoryLayout.Entry> garbage) {
     for (List<HistoryLayout.Entry> batch :
-        list(folder).stream().filter(isGarbage).gather(Gatherers.windowFixed(16)).toList()) {
+        garbage.stream().gather(Gatherers.windowFixed(16)).toList()) {
       if (!bucket.permitsDeletes()) {
         throw new CancellationException("the node has no lease on the bucket");
       }

@@ -1,9 +1,14 @@
 package keystone.node.history;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import keystone.model.io.FormatException;
 import keystone.node.upkeep.LateUploads;
 import keystone.runtime.Loop;
+import keystone.store.history.HistoryLayout;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryState;
@@ -18,6 +23,7 @@ final class HistorySweeps {
   private final long roundNanos;
   private final Duty ofDescriptions;
   private final Duty ofArchive;
+  private final Map<HistoryLayout.Entry, String> names = new HashMap<>();
   private long descriptionsDueNanos;
   private long archiveDueNanos;
 
@@ -60,19 +66,48 @@ final class HistorySweeps {
   /** Also ends the pins of dropped checkpoints, once no restore can find them. */
   private void sweepDescriptions(Coordinator turn, long describing) {
     int epoch = turn.layout().ownerEpoch();
-    List<Checkpoint> listed = turn.state().listed();
+    List<HistoryLayout.Entry> all = turn.list(turn.layout().descriptionFolder());
+    names.keySet().retainAll(all);
     turn.delete(
-        turn.layout().descriptionFolder(),
-        entry ->
-            (entry.layout().ownerEpoch() == epoch
-                    ? entry.through() <= turn.now().version()
-                    : entry.layout().ownerEpoch() < epoch)
-                && listed.stream().noneMatch(entry::isOf));
+        all.stream()
+            .filter(entry ->
+                (entry.layout().ownerEpoch() == epoch
+                        ? entry.through() <= turn.now().version()
+                        : entry.layout().ownerEpoch() < epoch)
+                    && !isListed(entry, all, turn))
+            .toList());
     turn.state().checkpoints().stream()
         .filter(each -> each.isDropped() && each.version() != describing)
         .forEach(each -> turn.log(new HistoryCommand.Forget(each.version(), each.name())));
     ownerEpoch = epoch;
     descriptionsDueNanos = loop.nowNanos() + roundNanos;
+  }
+
+  /**
+   * One log entry's checkpoints share a version and a time, so only the contents tell theirs apart.
+   */
+  private boolean isListed(
+      HistoryLayout.Entry entry, List<HistoryLayout.Entry> all, Coordinator turn) {
+    List<Checkpoint> owners = turn.state().listed().stream().filter(entry::isOf).toList();
+    if (owners.isEmpty()) {
+      return false;
+    }
+    boolean isAlone =
+        all.stream().filter(other -> other.isOf(owners.getFirst())).count() == 1
+            && turn.state().checkpoints().stream().filter(entry::isOf).count() == 1;
+    return isAlone
+        || nameIn(entry, turn)
+            .map(name -> owners.stream().anyMatch(owner -> owner.name().equals(name)))
+            .orElse(true);
+  }
+
+  /** Empty if the description is damaged. */
+  private Optional<String> nameIn(HistoryLayout.Entry entry, Coordinator turn) {
+    try {
+      return Optional.of(names.computeIfAbsent(entry, _ -> turn.describe(entry).name()));
+    } catch (FormatException _) {
+      return Optional.empty();
+    }
   }
 
   private void sweepArchive(Coordinator turn) {

@@ -4,16 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.blob.BlobException;
+import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
+import keystone.simkit.SimProcess;
+import keystone.store.history.RestorePoint;
+import keystone.store.history.StoredHistory;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +116,45 @@ final class CheckpointTest {
     assertThat(cluster.cluster.bucket().names())
         .filteredOn(name -> name.startsWith("history/checkpoints/"))
         .hasSize(1);
+  }
+
+  @Test
+  void droppingOneOfAnEntrysCheckpointsDeletesItsDescriptionAlone() {
+    cluster.runUntil(() -> cluster.history().maxKeepSeconds() > 0);
+    SimProcess operator = cluster.simulation.newProcess("taker");
+    HistoryClient directory =
+        new HistoryClient(operator, operator, cluster.cluster.directoryAddresses(), () -> 0);
+    cluster.await(directory.look());
+    IntStream.range(0, 12)
+        .mapToObj(i -> directory.apply(new HistoryCommand.Take("c" + i, 3600)))
+        .toList()
+        .forEach(cluster::await);
+    cluster.runUntil(() -> cluster.history().listed().stream().allMatch(Checkpoint::isReady));
+    List<Checkpoint> twins =
+        Collections.max(
+            cluster.history().listed().stream()
+                .collect(Collectors.groupingBy(each -> List.of(each.version(), each.timeMillis())))
+                .values(),
+            Comparator.comparingInt(List::size));
+    assertThat(twins).hasSizeGreaterThan(1);
+
+    cluster.run(0, "CALL keystone.dropCheckpoint('%s')".formatted(twins.getFirst().name()));
+    cluster.runUntil(
+        () -> cluster.history().checkpoints().stream().noneMatch(Checkpoint::isDropped));
+
+    for (Checkpoint twin : twins) {
+      Optional<RestorePoint> restorable =
+          cluster.await(
+              Fiber.submit(
+                  operator,
+                  () -> {
+                    StoredHistory stored =
+                        new StoredHistory(cluster.cluster.bucket().through(operator));
+                    return stored.named(stored.clusters().getFirst(), twin.name());
+                  }));
+      assertThat(restorable.isEmpty()).as(twin.name()).isEqualTo(twin.equals(twins.getFirst()));
+    }
+    assertThat(asOf(twins.getLast().name(), GRAPH)).isEqualTo("[50, 1275, 50]");
   }
 
   @Test
