@@ -67,11 +67,10 @@ final class ClusterClock {
   /**
    * What history is dated by: this member's clock, as far as the members or the nodes bear it out.
    */
-  long nowMillis() {
-    long own = loop.epochMillis();
-    long byMembers = ofMembers.bearOut(own, loop.nowNanos());
-    long byNodes = ofNodes.bearOut(own, loop.nowNanos());
-    return Math.abs(byNodes - own) < Math.abs(byMembers - own) ? byNodes : byMembers;
+  long bearOut(long ownMillis) {
+    long byMembers = ofMembers.bearOut(ownMillis, loop.nowNanos());
+    long byNodes = ofNodes.bearOut(ownMillis, loop.nowNanos());
+    return Math.abs(byNodes - ownMillis) < Math.abs(byMembers - ownMillis) ? byNodes : byMembers;
   }
 
   /** The same by the members alone, who follow no step ahead. */

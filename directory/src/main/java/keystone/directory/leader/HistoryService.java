@@ -53,8 +53,9 @@ final class HistoryService {
     if (command == null) {
       rounds.afterConfirmation(answer);
     } else {
-      rounds.proposeDated(
-          () -> new Command.ChangeHistory(command, clock.nowMillis(), clock.membersNowSeconds()));
+      rounds.proposeDated(() ->
+          new Command.ChangeHistory(
+              command, clock.bearOut(loop.epochMillis()), clock.membersNowSeconds()));
       rounds.afterNext(answer);
     }
   }
@@ -65,7 +66,7 @@ final class HistoryService {
         request.id(),
         state.version(),
         state.changedAt(),
-        clock.nowMillis(),
+        clock.bearOut(loop.epochMillis()),
         clock.time(),
         state.nextId(),
         state.history().state(),

@@ -1,12 +1,15 @@
 package keystone.directory.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.ReplicatedLog;
+import keystone.directory.consensus.RollCall;
 import keystone.directory.state.Command;
 import keystone.directory.state.EntryFormat;
 import keystone.simkit.SimProcess;
@@ -20,7 +23,10 @@ final class DatedCommandTest {
     Simulation simulation = new Simulation(1);
     SimProcess leader = simulation.newProcess("leader");
     List<byte[]> entries = new ArrayList<>();
-    Rounds rounds = new Rounds(leader, appendingTo(entries), null, () -> {});
+    RollCall alone = new RollCall(leader, List.of(), 0, () -> 1, () -> fail("nobody is asked"));
+    Rounds rounds =
+        new Rounds(
+            leader, appendingTo(entries), new Confirmations(leader, alone, () -> 1), () -> {});
 
     leader.pause();
     rounds.proposeDated(() -> takenAt(leader.epochMillis() / 1_000));
