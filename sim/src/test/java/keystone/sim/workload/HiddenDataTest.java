@@ -2,6 +2,7 @@ package keystone.sim.workload;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.UnaryOperator;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.TokenIdentities;
 import keystone.runtime.Fiber;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ways to hidden data other than a read of the present. */
@@ -135,6 +137,36 @@ final class HiddenDataTest {
     assertThat(merge("bo", "x, c", 2)).startsWith("FORBIDDEN");
     assertThat(merge("bo", "c, x", 1) + merge("bo", "c, x", 2)).isEqualTo("[1][1]");
     assertThat(db.root("MATCH (c:Note)-[:REPORTED]->() RETURN c.n")).isEqualTo("[2]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aDeleteOrAMergeTellsNothingOfHiddenEdges() {
+    db.root("UNWIND [1, 3] AS n CREATE (:Customer {n: n}), (:Customer {n: n + 1})-[:REPORTED]->()");
+    db.user(
+        "bo", READS, "DENY TRAVERSE ON GRAPH * RELATIONSHIPS REPORTED", "GRANT WRITE ON GRAPH *");
+    IntFunction<String> remove =
+        n -> db.as("bo", "MATCH (c {n: " + n + "}) DETACH DELETE c") + merge("bo", "x, c", n + 2);
+
+    String without = remove.apply(1);
+    String with = remove.apply(2);
+
+    assertThat(without).isEqualTo("[1]");
+    assertThat(db.root("MATCH (:Customer)-[e:REPORTED]->() RETURN count(e)")).isEqualTo("[2]");
+    assumeTrue(with.equals(without), "Known issue: only a vertex with hidden edges is refused");
+  }
+
+  @Test
+  void aCursorGivesTheSameEventsOnceALabelHidesTheirVertexAndThenItsDeletion() {
+    db.root("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'", "CREATE (:File {note: 1})");
+    db.user("ana", READS, "DENY TRAVERSE ON GRAPH * NODES Sealed");
+    String events =
+        "CALL db.cdc.earliest() YIELD id AS first CALL db.cdc.query(first) YIELD event RETURN event.operation, event.state.after.properties.note";
+    assertThat(db.as("ana", events)).isEqualTo("[c, 1]");
+
+    db.root("MATCH (f:File) SET f:Sealed, f.note = 2", "MATCH (f:File) SET f.note = 3");
+
+    assertThat(db.as("ana", events)).isEqualTo("[c, 1][d, null]");
   }
 
   private String merge(String user, String vertices, int n) {

@@ -44,6 +44,20 @@ final class HiddenKeyOrderTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void norDoesTheOrderOfATransactionsEvents() {
+    db.root(
+        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'", CUSTOMERS + "SET c.seen = true");
+    String ranks =
+        "CALL db.cdc.earliest() YIELD id AS since CALL keystone.changes(since, [], %d, %d) YIELD event RETURN event.state.after.properties.rank";
+    String byPartition = db.root(ranks.formatted(0, 2)) + db.root(ranks.formatted(1, 2));
+    String shown = db.as("ana", ranks.formatted(0, 1));
+
+    assertThat(shown).contains("[22]").hasSameSizeAs(byPartition);
+    assumeFalse(shown.equals(byPartition), "Known issue: vertices come by partition");
+  }
+
+  @Test
   void theOrderOfVerticesDoesNotTellThatOfTheirHiddenKeys() {
     String byId = db.as("ana", CUSTOMERS + "RETURN c.rank ORDER BY id(c)");
     assertThat(byId).startsWith("[").isNotEqualTo(db.root(CUSTOMERS + "RETURN c.rank ORDER BY c"));

@@ -2,6 +2,7 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -126,6 +128,23 @@ final class SightInFeedTest {
     addEdges(1_200);
     root("MATCH (a:A {id: 0}) REMOVE a:Sealed", DENY);
     assertThatThrownBy(copy::follow).hasMessageContaining("the archive lacks the edges");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aLaterPrivilegeGetsManyEdgesToo() {
+    root("CREATE (:A:Sealed {id: 0})");
+    addEdges(1_200);
+    root("MATCH (a:A {id: 0}) REMOVE a:Sealed", DENY);
+
+    String outcome =
+        cluster.outcome(
+            0,
+            cluster.identityOf("ann"),
+            "CALL db.cdc.earliest() YIELD id AS first CALL db.cdc.query(first, [{select: 'r'}]) YIELD event RETURN count(*)");
+
+    assertThat(outcome).containsAnyOf("[1200]", "the archive lacks the edges");
+    assumeTrue(outcome.equals("[1200]"), "Known issue: the archive kept only about 1,000");
   }
 
   private void addEdges(int count) {
