@@ -32,8 +32,6 @@ verdicts come from reading the code and this journal, unless a row says that som
 
 | Failure | State |
 |---|---|
-| After a restore in place, deleted data can stay 30 hours past its deadline | The earlier cluster's history is kept, so that another time can be chosen. `admin erase` ends that at once. No fix was tried |
-| Members' logs keep hashes of indexed values | Erasure does not rewrite those logs. No fix was tried |
 | `admin erase` exits with 0 if the store may keep copies and will not say | It says so. S3's API does not show soft delete. A known issue |
 | A restore in place that never attached its graph refuses `admin erase` | Running the restore again ends that, unless the cluster has been written to |
 | Noticing a dead or lossy leader has no fixed bound, and nor has slowness after a failover | The margins [follow the machines' noise](slow-leader.md), and warming takes as long as the data needs. The earlier figures cannot be promised |

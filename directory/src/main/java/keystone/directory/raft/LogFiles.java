@@ -91,13 +91,14 @@ final class LogFiles implements AutoCloseable {
     }
   }
 
-  /** Deletes the files whose entries all come before an index. */
+  /**
+   * Deletes the files whose entries all come before an index. It also ends the last file, or a slow
+   * log would keep its hashes of indexed values past any deadline for erasure.
+   */
   void dropBefore(long index) throws IOException {
+    close();
     while (!offsets.isEmpty()
         && offsets.firstKey() + offsets.firstEntry().getValue().size() <= index) {
-      if (offsets.size() == 1) {
-        close();
-      }
       disk.delete(name(offsets.pollFirstEntry().getKey()));
     }
   }

@@ -31,6 +31,17 @@ final class LogFilesTest {
   }
 
   @Test
+  void theEntriesOfASlowLogLeaveTheDiskToo() throws IOException {
+    try (LogFiles files = new LogFiles(new FileDisk(folder))) {
+      for (byte index = 1; index <= 10; index++) {
+        files.append(index, List.of(new byte[] {index}));
+        files.dropBefore(index - 1);
+      }
+    }
+    assertThat(marks()).containsExactly(9, 10);
+  }
+
+  @Test
   void aTornEntryEndsItsFile() throws IOException {
     FileDisk disk = new FileDisk(folder);
     try (LogFiles files = new LogFiles(disk)) {

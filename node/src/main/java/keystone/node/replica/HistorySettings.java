@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param span how far back a restore can reach. With none there is no archive, and no scheduled
  *     checkpoint
- * @param maxKeep the longest that any checkpoint lives, which purges must leave of the time for
- *     erasure (K9)
+ * @param maxKeep the longest that any checkpoint lives
  * @param epoch how often the archive is added to
  */
 public record HistorySettings(Duration span, Duration maxKeep, Duration epoch) {
@@ -45,6 +44,15 @@ public record HistorySettings(Duration span, Duration maxKeep, Duration epoch) {
   public static HistorySettings tiny() {
     return new HistorySettings(
         Duration.ofSeconds(16), Duration.ofSeconds(20), Duration.ofMillis(500));
+  }
+
+  /**
+   * What purges may take of the time for erasure (K9). A checkpoint keeps what they replace, and a
+   * restore in place then keeps that checkpoint for as long again. A deleted vertex's last labels
+   * also wait for two: one before their record is deleted, and one after its purge.
+   */
+  public Duration timeForPurges(Duration eraseWithin) {
+    return eraseWithin.minus(maxKeep.multipliedBy(2));
   }
 
   /** The time between scheduled checkpoints. */

@@ -1,0 +1,24 @@
+package keystone.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import keystone.node.replica.HistorySettings;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ErasureDeadlineTest {
+  @ParameterizedTest
+  @CsvSource({"PT10M,", "PT10M,PT200S", "P7D,", "P7D,PT0S", "P7D,PT56H", "P365D,"})
+  void theLatestPurgeLeavesTimeForACheckpointAndARestoreInPlace(
+      Duration within, @Nullable Duration span) {
+    HistorySettings history = HistorySettings.within(within, span);
+    Duration purges = history.timeForPurges(within);
+    Duration checkpoint = history.maxKeep();
+    Duration inheritance = history.maxKeep();
+
+    assertThat(purges).isGreaterThanOrEqualTo(within.dividedBy(6));
+    assertThat(purges.plus(checkpoint).plus(inheritance)).isLessThanOrEqualTo(within);
+  }
+}
