@@ -281,6 +281,10 @@ final class ExpandReader implements TargetReader, EdgeSink {
             || spec.projection().countOnly();
     boolean littleWork = context.examinedRows - examinedBefore < limits.examinedRows() / 2;
     long nextSpan = window.nextSpan(fewRows && (littleWork || !window.spansGroups()));
+    if (open == 0 && !window.isLast()) {
+      // Ids are leased in blocks, so a gap may be millions of times as wide as the window.
+      nextSpan = Math.max(nextSpan, window.nextSpanOfAGroup());
+    }
     endGroup(tag);
     filter.clearNarrowing();
     return to == Long.MAX_VALUE

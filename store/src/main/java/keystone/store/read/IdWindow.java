@@ -8,6 +8,7 @@ final class IdWindow {
   /** The span of a window that takes all the ids that are left. */
   static final long ALL_IDS = 0;
 
+  private final List<LongList> lists;
   private final long from;
 
   // Of the long parts, from the window's start on: the least id, the first end of a group, and the
@@ -19,6 +20,7 @@ final class IdWindow {
   private long span;
 
   IdWindow(List<LongList> lists, long from, long span) {
+    this.lists = lists;
     this.from = from;
     this.span = span;
     for (LongList list : lists) {
@@ -69,6 +71,16 @@ final class IdWindow {
 
   long nextSpan(boolean wider) {
     return wider && span < Long.MAX_VALUE / 2 ? span * 2 : span;
+  }
+
+  /**
+   * The span with which the next window reaches the first end of a group. A narrower one would read
+   * the same groups.
+   */
+  long nextSpanOfAGroup() {
+    IdWindow next = new IdWindow(lists, to() + 1, ALL_IDS);
+    long difference = next.groupEnd - next.first;
+    return difference < 0 || difference == Long.MAX_VALUE ? Long.MAX_VALUE : difference + 1;
   }
 
   private static double idsBetween(long low, long high) {
