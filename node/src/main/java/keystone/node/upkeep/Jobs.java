@@ -54,13 +54,14 @@ public final class Jobs {
   private final Pins pins;
   private final Spills spills;
   private final RunningJobs running = new RunningJobs();
+  private final FlushBacklog turns = new FlushBacklog();
   private final Sweeps sweeps;
   private long ticks;
   private long flushThrough;
   private long flushCount;
 
-  /** Carries fractions of a turn over, since a node with few primaries has under one a tick. */
-  private int backlogCredit;
+  /** Since the last tick. Those that wait for their turn then no longer count as stalled. */
+  private boolean hasFlushed;
 
   public Jobs(
       NodeParts node,
@@ -151,6 +152,10 @@ public final class Jobs {
           term.flushing || ((heldUp || term.owedFlushTicks > 0) && needsFlush(term, now))
               ? term.owedFlushTicks + 1
               : 0;
+      term.heldBackTicks =
+          term.owedFlushTicks > 0 || (term.heldBackTicks > 0 && needsFlush(term, now))
+              ? Math.max(term.heldBackTicks, term.owedFlushTicks)
+              : 0;
       stalled = stalled || term.owedFlushTicks > STALLED_FLUSH_TICKS;
       spills.releaseImports(term.primary);
       boolean installed = term.primary.copy().uninstalled().isEmpty();
@@ -160,7 +165,7 @@ public final class Jobs {
       if (bucketLeased && term.mayStartJobs()) {
         boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
-          (isBacklogThatCanWait(term) ? backlog : toFlush).add(term);
+          (!isBacklogThatCanWait(term) ? toFlush : isAwaited(term) ? awaited : backlog).add(term);
         } else if (mayFlush && (isAwaited(term) || term.isFlushOverdue(now))) {
           awaited.add(term);
         } else if (mayFlush
@@ -174,8 +179,11 @@ public final class Jobs {
     }
     toFlush.addAll(
         awaited.subList(0, Math.min(awaited.size(), Math.ceilDiv(led, BACKUP_FLUSH_TICKS))));
-    backlogCredit = backlogCredit % BACKUP_FLUSH_TICKS + led;
-    toFlush.addAll(backlog.stream().limit(backlogCredit / BACKUP_FLUSH_TICKS).toList());
+    toFlush.addAll(turns.next(backlog, led));
+    if (hasFlushed) {
+      hasFlushed = false;
+      backlog.forEach(term -> term.owedFlushTicks = 0);
+    }
     if (longest != null && toFlush.isEmpty()) {
       toFlush.add(longest);
     }
@@ -208,7 +216,7 @@ public final class Jobs {
 
   /** After an outage every flush is due at once. While there is room, they take turns. */
   private boolean isBacklogThatCanWait(Term term) {
-    return term.owedFlushTicks > STALLED_FLUSH_TICKS
+    return term.heldBackTicks > STALLED_FLUSH_TICKS
         && (node.replicas().swappedBytes() > 0
             || !(node.pressure().isHigh() || term.primary.isFull()))
         && !node.pressure().isNearlyOutOfRoom()
@@ -295,6 +303,8 @@ public final class Jobs {
           term.proving = false;
           if (!copy.uninstalled().isEmpty()) {
             term.owedFlushTicks = 0;
+            term.heldBackTicks = 0;
+            hasFlushed = true;
           }
           term.flushedAtNanos = node.loop().nowNanos();
           primary.setUnflushable(term.failures(JobKind.FLUSH).setAside() != null);

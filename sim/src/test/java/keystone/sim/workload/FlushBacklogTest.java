@@ -1,11 +1,9 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import keystone.node.replica.NodeSettings;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Nodes with few partitions and ample memory, whose flushes all fall due during an outage. */
@@ -36,17 +34,13 @@ final class FlushBacklogTest {
     assertThat(segments()).isGreaterThan(Math.max(PARTITIONS / 2, 2 * early - 1));
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
   @Test
-  @Tag("known-issue")
   void aMinutesBacklogIsNotWorkedOffWithinTenSeconds() {
     calm.simulation.runFor(Duration.ofSeconds(10));
     long early = segments();
     calm.simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(segments()).isGreaterThan(PARTITIONS / 2);
-    assumeTrue(
-        early < segments(), "Known issue: the longer the outage, the denser the work after it");
+    assertThat(segments()).isGreaterThan(PARTITIONS / 2).isGreaterThan(early);
   }
 
   private long segments() {
