@@ -16,6 +16,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.directory.Registration;
 import keystone.wire.health.CoreShortage;
 import keystone.wire.health.Thresholds;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class FailureDetector {
     Heartbeat.Phase phase = Heartbeat.Phase.READY;
     long phaseSinceNanos;
     boolean heard;
+    boolean succeeded;
     boolean reviving;
 
     Watch(int incarnation, Patience patience) {
@@ -96,6 +98,14 @@ final class FailureDetector {
     watch(node).patience.heard(loop.nowNanos());
   }
 
+  /** Takes a registration that must wait until the old processes are suspected (W15). */
+  void heardSuccessor(Registration registration) {
+    NodeInfo node = state.image().nodeNamed(registration.profile().name());
+    if (node != null && node.processNonce() != registration.processNonce()) {
+      watch(node).succeeded = true;
+    }
+  }
+
   void disconnected(NodeInfo node) {
     watch(node).patience.disconnected(loop.nowNanos(), REDIAL_NANOS);
     loop.schedule(REDIAL_NANOS, this::check);
@@ -120,12 +130,13 @@ final class FailureDetector {
     }
     long now = loop.nowNanos();
     boolean overdue = false;
+    boolean restarted = haveAllRestarted();
     List<NodeInfo> silent = new ArrayList<>();
     for (NodeInfo node : state.image().nodes()) {
       Watch watch = watch(node);
       // After a restart of everything, all wait for the dead processes to be suspected.
       long leastNanos = watch.heard ? shortage.patienceNanos(0) : 0;
-      long remainingNanos = watch.patience.remainingNanos(now, leastNanos);
+      long remainingNanos = restarted ? 0 : watch.patience.remainingNanos(now, leastNanos);
       if (node.alive() && remainingNanos < Thresholds.TOGETHER_NANOS) {
         silent.add(node);
         overdue |= remainingNanos <= 0;
@@ -143,6 +154,14 @@ final class FailureDetector {
     } else if (silent.isEmpty()) {
       releaseOne();
     }
+  }
+
+  /** Only all together, since one that was suspected alone would be evicted from its sets. */
+  private boolean haveAllRestarted() {
+    return state.image().nodes().stream()
+        .filter(NodeInfo::alive)
+        .map(this::watch)
+        .allMatch(watch -> watch.succeeded && !watch.heard);
   }
 
   private void releaseOne() {

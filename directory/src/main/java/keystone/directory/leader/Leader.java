@@ -172,10 +172,12 @@ public final class Leader implements Receiver {
       }
       case Registration.TAG -> {
         Registration registration = Registration.read(body);
-        if (belongs(from, registration.clusterId())
-            && supportsLevel(from, registration.levels())
-            && offersOnlyOwnNodes()) {
-          nodes.register(from, registration);
+        if (belongs(from, registration.clusterId()) && supportsLevel(from, registration.levels())) {
+          if (offersOnlyOwnNodes()) {
+            nodes.register(from, registration);
+          } else {
+            detector.heardSuccessor(registration);
+          }
         }
       }
       case BarrierRequest.TAG -> {
