@@ -81,9 +81,12 @@ public record SignIns(
     }
     Workers hashers = queue.placeOf(host, String.valueOf(credentials.get("principal")));
     try (Administration administration = services.administer()) {
+      // A new proxy's empty catalog does not show that there are no users, and a client that came
+      // in now would have its settings judged against version 0 (C4).
+      boolean hasHeard = services.directory().latestVersion() > 0;
       return doorkeeper.signIn(
           credentials,
-          services.directory().latestCatalog(),
+          hasHeard ? services.directory().latestCatalog() : administration.catalog(),
           administration::catalog,
           test -> await(hashers, () -> !hasLeft.getAsBoolean() && test.getAsBoolean()));
     }
