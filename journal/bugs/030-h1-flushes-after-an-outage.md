@@ -16,9 +16,19 @@ build had other fixes too, and [compiler flags that were not kept](030-d8-slow-a
 | Before | 1,778 | 6 | 0 |
 | After | 145 | 3 | 0 |
 
-**Open.** I saw no refusal after an outage, here or at 2,500 a second with 40% of the graph in memory. The full rate was not run. A backlog
-still gets six seconds however long the outage was, and small merges and deletes are not paced. The known issue in `FlushBacklogTest` shows the
-first of these, and not a refusal.
+## A longer outage had no longer to recover
+
+Six seconds made a minute's backlog ten times as dense as the usual work. `FlushBacklog` now spreads it over half as long as its flushes
+were held back, from 6 to 60 s. One that a backup, an erasure or a pin waits for still gets six, and none waits while room is short.
+
+A flush that waited for its turn also counted as stalled, so that a write which lacked room was refused at once (W14). It no longer does once any
+flush of its node has succeeded. That was found by reading, and has no test of its own.
+
+The cost is that such writes are only on their three nodes for up to a minute longer.
+`FlushBacklogTest.aMinutesBacklogIsNotWorkedOffWithinTenSeconds` failed without the fix.
+
+**Not shown.** No run on four cores had a refusal after an outage, also at 2,500 a second with 40% of the graph in memory. The full rate was
+not run, and small merges and deletes are not paced.
 
 ## Relatives that did not show
 
@@ -27,3 +37,5 @@ first of these, and not a refusal.
 | H7: refusals beside four scans | The first run above, with `--at 85-90:scans:4` | None refused, but 15 of 25 seconds had a p99 over 100 ms, and the worst 1,032. The cores were full, and the nodes' C2 took up to 0.65 of one. Nothing was changed. Rates of 17,500 and more were not run |
 | H3: `admin erase` took over 240 s | The checker's `erase`, seed 7310001, on two full cores, with merge jobs patched down to 96 KiB | Held. Two erasures took 52 and 91 s, each through two faults |
 | H4: a recovery took 159 s | `verify --cold --copies --imports --rate 400`, seed 7310442, for 240 s on four cores | Passed. The longest of three recoveries took 33 s. The run of merges in steps was not repeated |
+
+[Many scans](030-h7-scans-delay-short-statements.md) do get short statements refused in a model.

@@ -2,10 +2,12 @@ package keystone.proxy.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
 import keystone.proxy.waiting.Lifeline;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Short statements of 2 ms of work, and scans that would take all, share four cores. */
@@ -40,6 +42,26 @@ final class LongReadPaceTest {
     lane.simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(scannedMillis).isGreaterThan(CORES * 950);
+  }
+
+  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  @Test
+  @Tag("known-issue")
+  void manyScansTogetherGetNoMore() {
+    offerHalfOfTheCores(1_000);
+
+    IntStream.range(0, 32).forEach(_ -> startScan());
+    offerHalfOfTheCores(10_000);
+    offerHalfOfTheCores(10_000);
+
+    assertThat(scannedMillis).isPositive();
+    // A statement's wait is its time less twice its work.
+    double waitMillis =
+        lane.latenciesOf("all").stream().mapToLong(millis -> millis - 4).average().orElseThrow();
+    assumeTrue(
+        waitMillis <= 16 && lane.refusals.isEmpty(),
+        "Known issue: beside many scans, short statements wait %.0f ms, and %d are refused"
+            .formatted(waitMillis, lane.refusals.size()));
   }
 
   private void startScan() {
