@@ -26,8 +26,7 @@ All testers were models, and none had written the fix that it tested. The fixes 
   left `OpenDifferencesTest` because the manual never promised them. Neither is a fix.
 - `CommitOrder` and `SoundFeed` are as strict. One case of `SlowUpdateTest` now requires a long update to fail where it had forbidden that, and is
   stricter for its rivals.
-- Still weaker: the broken rule P7j tries one case less, `RivalImportTest` has no client with another retention, and `RetentionTest`'s known issue
-  has a looser mark of success.
+- Still weaker: the broken rule P7j tries one case less.
 
 **Runs on f8662cbf,** once each and all at the same time. The test suite had passed just before.
 

@@ -351,6 +351,9 @@ public final class DirectoryState {
         .copies()
         .forEach(taken -> placements.recover(taken.partition(), List.of(taken.copy()), version));
     catalog.restartAfter(rebuilt);
+    if (has(Level.SECOND)) {
+      history.dropUnfinishedBetween(rebuilt.archived(), version);
+    }
   }
 
   private void found(Command.Found found) {

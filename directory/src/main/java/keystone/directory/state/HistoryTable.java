@@ -48,6 +48,14 @@ public final class HistoryTable {
     erasedAt = version;
   }
 
+  /** They would pair the rebuilt rows with the constraints of before (Q5). */
+  void dropUnfinishedBetween(long after, long before) {
+    checkpoints.replaceAll(each ->
+        !each.isReady() && each.isBetween(after, before)
+            ? each.in(Checkpoint.Stage.DROPPING)
+            : each);
+  }
+
   void apply(Command.ChangeHistory change, long version, int ownerEpoch) {
     switch (change.command()) {
       case HistoryCommand.Limit(long seconds) -> maxKeepSeconds = seconds;

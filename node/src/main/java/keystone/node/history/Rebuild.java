@@ -2,7 +2,6 @@ package keystone.node.history;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +24,7 @@ import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.history.Description;
+import keystone.store.history.HistoryLayout;
 import keystone.store.history.ReadAhead;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
@@ -42,6 +42,7 @@ import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
 import keystone.wire.history.RebuiltCopy;
 
 /**
@@ -110,12 +111,7 @@ public final class Rebuild {
     StoredHistory history =
         new StoredHistory(blobs, entry -> now.state().listed().stream().anyMatch(entry::isOf));
     RestorePoint point =
-        history
-            .at(image.clusterId(), Instant.MAX)
-            .filter(found ->
-                now.state().isArchiving()
-                    && found.layout().equals(HistoryUploads.layoutOf(image))
-                    && found.version() >= now.state().archive().frontier())
+        latestPoint(history, now.state())
             .orElseThrow(() ->
                 new KeystoneException(
                     ErrorCode.ARGUMENT,
@@ -177,12 +173,33 @@ public final class Rebuild {
     }
     HistoryCommand reinstate =
         new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques(), plan.point.version());
-    HistoryClient.repeat(() -> directory.apply(reinstate), _ -> true, () -> {});
+    HistoryState reinstated = log(reinstate);
     var _ = look();
     if (!copies.stream()
         .allMatch(taken -> image.placement(taken.partition()).inSync().contains(taken.copy()))) {
       throw changed();
     }
+    // At the first level, the directory leaves these to the command (Q5).
+    long ownVersion = reinstated.scheduled().getLast().version();
+    reinstated.listed().stream()
+        .filter(each -> each.isBetween(plan.point.version(), ownVersion))
+        .forEach(each -> log(new HistoryCommand.Drop(each.version(), each.name())));
+  }
+
+  private HistoryState log(HistoryCommand command) {
+    return HistoryClient.repeat(() -> directory.apply(command), _ -> true, () -> {}).state();
+  }
+
+  /** A new owner epoch's first checkpoint needs every partition, and so may be missing. */
+  private Optional<RestorePoint> latestPoint(StoredHistory history, HistoryState state) {
+    HistoryLayout today = HistoryUploads.layoutOf(image);
+    long frontier = state.archive().frontier();
+    return history
+        .latestOwn(
+            today,
+            frontier,
+            epoch -> state.listed().stream().anyMatch(each -> each.ownerEpoch() == epoch))
+        .filter(found -> state.isArchiving() && found.version() >= frontier);
   }
 
   /** At the first level, the directory drops those that it has no second place for (Q5). */

@@ -97,7 +97,12 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
             requireRoom(after, keepSeconds);
           }
         });
-    while (!find(name, look()).isReady()) {
+    while (!look()
+        .named(name)
+        .orElseThrow(() ->
+            refusal(
+                "The checkpoint was dropped before it was ready, as by a rebuild. Take it again"))
+        .isReady()) {
       client.caller().lifeline().sleepForJob(ClientManagement.CATALOG_POLL_NANOS);
     }
   }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -16,16 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import keystone.blob.BlobStore;
 import keystone.blob.Priority;
-import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
@@ -34,21 +29,14 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
 import keystone.node.history.Rebuild;
-import keystone.node.replica.HistorySettings;
-import keystone.node.replica.NodeSettings;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.graph.WriteSet;
 import keystone.runtime.Fiber;
-import keystone.sim.Scenario;
-import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
-import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
-import keystone.simkit.SimProcess;
-import keystone.simkit.Simulation;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.history.StoredHistory;
@@ -56,60 +44,19 @@ import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.partition.Partition;
-import keystone.wire.Message;
 import keystone.wire.directory.Tick;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryRequest;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.PinnedManifests;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three nodes lose their disks while the archive lags, and their partitions are rebuilt. */
-final class RebuildTest {
-  private static final Duration LIMIT = Duration.ofMinutes(2);
-  private static final int PARTITIONS = 8;
+final class RebuildTest extends RebuildFixture {
   private static final int LABEL = 1;
-  private static final String ROWS = "MATCH (a:A) RETURN [a.id, a.u]";
-  private static final String HALVES =
-      "MATCH (%s:A) WITH * MATCH (a)-[e:E]->(b) RETURN [a.id, b.id, id(e), e.n]";
-
-  private final Simulation simulation = new Simulation(1);
-  private final Observer observer = Observer.withoutChecks();
-  private final List<Statements> proxies = new ArrayList<>();
-  private final SimProcess operator = simulation.newProcess("operator");
-  private BiPredicate<String, Message> isLost = (_, _) -> false;
-  private SimCluster cluster;
-  private List<Machine> victims = List.of();
-
-  @BeforeEach
-  void writeAndArchive(TestInfo test) {
-    cluster =
-        new SimCluster(
-            simulation,
-            new Scenario(
-                test.getTags().contains("wide") ? 12 : 5, 0, PARTITIONS, 2, false, List.of()),
-            NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)),
-            observer,
-            (process, database) -> proxies.add(new Statements(process, database)));
-    simulation.network().setTap((from, _, message) -> !isLost.test(from, message));
-    cluster.machines().forEach(Machine::start);
-    simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 2, LIMIT);
-    run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY");
-    run("CREATE CONSTRAINT u FOR (a:A) REQUIRE a.u IS UNIQUE");
-    run("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
-    run("CREATE CONSTRAINT typed FOR (a:A) REQUIRE a.u IS :: INTEGER");
-    run("UNWIND range(0, 39) AS id CREATE (:A {id: id, u: id})");
-    run("CALL keystone.checkpoint('early')");
-    link(1);
-    link(2);
-    simulation.runFor(Duration.ofSeconds(5));
-    victims = holdersOf(3);
-  }
 
   @Test
   void onlyWhatLayWhollyInTheLostPartitionsGoesBack() {
@@ -381,19 +328,6 @@ final class RebuildTest {
         LIMIT);
   }
 
-  private void rebuild() {
-    Rebuild rebuild = newRebuild();
-    apply(rebuild, await(rebuild::plan).orElseThrow());
-  }
-
-  private List<Machine> holdersOf(int partition) {
-    List<String> names =
-        observer.image().placement(partition).inSync().stream()
-            .map(copy -> observer.image().node(copy.node()).name())
-            .toList();
-    return cluster.storage().stream().filter(node -> names.contains(node.name())).toList();
-  }
-
   /** Among many nodes, some locators keep their arcs, and so have no other cause to gather. */
   @Test
   @Tag("wide")
@@ -427,37 +361,6 @@ final class RebuildTest {
             archived.stream().filter(row -> goesBack.test((List<?>) row)),
             latest.stream().filter(row -> !goesBack.test((List<?>) row)))
         .collect(Collectors.toCollection(HashSet::new));
-  }
-
-  private Set<Object> edges() {
-    Set<Object> outgoing = rows(HALVES.formatted("a"));
-    assertThat(rows(HALVES.formatted("b"))).isEqualTo(outgoing);
-    return outgoing;
-  }
-
-  private void loseDisks(List<Machine> nodes) {
-    nodes.forEach(Machine::losePower);
-    nodes.forEach(node -> node.swapDisk(simulation.newDisk()));
-    nodes.forEach(Machine::start);
-    simulation.runFor(Duration.ofMillis(1500));
-  }
-
-  private Rebuild newRebuild() {
-    HistoryClient directory =
-        new HistoryClient(
-            operator, operator, cluster.directoryAddresses(), () -> observer.image().clusterId());
-    return new Rebuild(operator, operator, directory, blobs(), StoreSettings.withMemory(1 << 20));
-  }
-
-  private void apply(Rebuild rebuild, Rebuild.Plan plan) {
-    await(() -> {
-      rebuild.apply(plan);
-      return true;
-    });
-  }
-
-  private BlobStore blobs() {
-    return cluster.bucket().through(operator);
   }
 
   private void importRing(int from, int to) {
@@ -521,26 +424,5 @@ final class RebuildTest {
               }
             }),
         LIMIT);
-  }
-
-  private static String linking(int step) {
-    return "MATCH (a:A) MATCH (b:A {id: a.id + %1$d}) CREATE (a)-[:E {n: %1$d}]->(b)"
-        .formatted(step);
-  }
-
-  private void link(int step) {
-    run(linking(step));
-  }
-
-  private Set<Object> rows(String statement) {
-    return Set.copyOf(run(statement));
-  }
-
-  private List<Object> run(String statement) {
-    return proxies.getFirst().await(simulation, statement, LIMIT);
-  }
-
-  private <T> T await(Supplier<T> work) {
-    return simulation.await(Fiber.submit(operator, work), LIMIT);
   }
 }

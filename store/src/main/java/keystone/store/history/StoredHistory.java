@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -207,6 +208,39 @@ public final class StoredHistory {
         .map(this::reach);
   }
 
+  /**
+   * A running cluster's latest point, across any takeovers since its last checkpoint (Q3). Only the
+   * checkpoints that it lists may be usable.
+   *
+   * <p>A copy of the cluster may have gone on in an earlier owner epoch. So one of those counts
+   * only as far as the logged frontier, and the start of the next.
+   *
+   * @param wasOwn tells of an earlier owner epoch whether the cluster has run in it
+   */
+  public Optional<RestorePoint> latestOwn(HistoryLayout today, long frontier, IntPredicate wasOwn) {
+    List<Entry> bases = checkpointsOf(today.clusterId());
+    if (bases.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Entry> own = new ArrayList<>();
+    HistoryLayout layout = today;
+    long limit = Long.MAX_VALUE;
+    long shared = frontier;
+    for (Entry epoch : epochsOf(today.clusterId()).reversed()) {
+      if (!epoch.layout().equals(layout) && wasOwn.test(epoch.layout().ownerEpoch())) {
+        layout = epoch.layout();
+        limit = shared;
+      }
+      if (epoch.layout().equals(layout) && epoch.through() <= limit) {
+        own.add(epoch);
+        shared = Math.min(shared, epoch.after());
+      }
+    }
+    Entry base = bases.getLast();
+    return Optional.of(
+        follow(base, describe(base), own, own.isEmpty() ? 0 : own.getFirst().through()));
+  }
+
   /** What was wrong with the descriptions that {@link #at} did without. */
   public List<String> passedOver() {
     return List.copyOf(passedOver);
@@ -288,13 +322,17 @@ public final class StoredHistory {
   }
 
   private RestorePoint reach(Entry base, Description description, Entry end) {
+    List<Entry> earlier =
+        epochsOf(base.layout().clusterId()).stream().filter(epoch -> leadsTo(epoch, end)).toList();
+    return follow(base, description, earlier.reversed(), end.through());
+  }
+
+  private RestorePoint follow(
+      Entry base, Description description, List<Entry> latestFirst, long through) {
     List<Entry> chain = new ArrayList<>();
-    long from = end.through();
-    for (Entry epoch : epochsOf(base.layout().clusterId()).reversed()) {
-      if (from > base.through()
-          && leadsTo(epoch, end)
-          && epoch.through() >= from
-          && epoch.after() < from) {
+    long from = through;
+    for (Entry epoch : latestFirst) {
+      if (from > base.through() && epoch.through() >= from && epoch.after() < from) {
         chain.add(epoch);
         from = epoch.after();
       }

@@ -41,6 +41,10 @@ public record Checkpoint(
     return version == otherVersion && name.equals(otherName);
   }
 
+  public boolean isBetween(long afterVersion, long beforeVersion) {
+    return version > afterVersion && version < beforeVersion;
+  }
+
   public boolean isScheduled() {
     return name.startsWith(SCHEDULED);
   }
