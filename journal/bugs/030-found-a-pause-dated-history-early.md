@@ -3,7 +3,7 @@
 **Found by** the testers of history and of recovery (models).
 
 **How it showed.** With a directory of one member, one epoch in ten pauses of 6 s was dated 5 s early. A restore to a time could so hold later
-writes. It is rare on real processes: 28 pauses of 4.5 s gave none.
+writes. Another 30 pauses of 2.9 s gave two such epochs, and 28 of 4.5 s gave none.
 
 **Cause.** The leader held its own clock to within 2 s of the others' last reports, which after a pause are as old as the pause. Also, a
 checkpoint was dated when it was asked for, though its entry takes writes until a round begins.

@@ -61,8 +61,8 @@ record DynamicNamesStatement(
   }
 
   @Override
-  public boolean writesInBatches() {
-    return shape.writesInBatches();
+  public boolean runsInBatches() {
+    return shape.runsInBatches();
   }
 
   @Override

@@ -53,8 +53,8 @@ public interface PreparedStatement {
     return "";
   }
 
-  /** Whether it writes through {@link Graph#batches()}, and only reads the graph it is given. */
-  default boolean writesInBatches() {
+  /** Whether it uses {@link Graph#batches()}, and only reads the graph it is given. */
+  default boolean runsInBatches() {
     return false;
   }
 

@@ -85,8 +85,8 @@ final class QueryStatement implements PreparedStatement {
   }
 
   @Override
-  public boolean writesInBatches() {
-    return statement.batches() && kind() != Kind.READ;
+  public boolean runsInBatches() {
+    return statement.batches() && statement.mode() != Mode.EXPLAIN;
   }
 
   @Override
@@ -130,6 +130,9 @@ final class QueryStatement implements PreparedStatement {
     }
     checkGiven(plan.parameters(), parameters);
     Catalog before = graph.catalog();
+    if (plan.newNames().hasStamp()) {
+      graph.createStampToken();
+    }
     plan = chosen.readyFor(graph);
     if (statement.batches()
         && CreationStamps.token(graph.catalog()) != CreationStamps.token(before)) {

@@ -79,7 +79,6 @@ public final class Checker {
         throw positions.invalid(call, "CALL { } IN TRANSACTIONS cannot be inside a subquery");
       }
       firstBatched = firstBatched == null ? call : firstBatched;
-      writes = true;
       inBatch = true;
     }
     openCalls++;

@@ -173,11 +173,11 @@ public final class Attempt implements Graph {
     return answeredUnder;
   }
 
-  /** Everything to commit, with the system's own records. Empty if the statements wrote nothing. */
+  /** Everything to commit, with the system's own records. Takes the key that it uses up. */
   public List<Change> finalChanges(@Nullable IdempotencyKey key) {
     usedKey = key;
     List<Change> changes = writes.changes();
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && key == null) {
       return changes;
     }
     caller.reviewRights();
@@ -449,7 +449,10 @@ public final class Attempt implements Graph {
     services.directory().call(names, lifeline).orThrow();
     Catalog latest = services.directory().latestCatalog();
     caller.reviewRights();
-    catalog.learnNames(latest);
+    // Nothing in a checkpoint has a name that is made later.
+    if (present == null) {
+      catalog.learnNames(latest);
+    }
   }
 
   @Override

@@ -124,6 +124,24 @@ public final class CatalogDraft {
     return edits.isEmpty() && awaitedBuilds.isEmpty();
   }
 
+  /** Whether its commit may first have to build a constraint, or close a label. */
+  public boolean changesConstraints() {
+    return !awaitedBuilds.isEmpty()
+        || changes.stream()
+            .anyMatch(change ->
+                change instanceof SessionCommand.DeclareUnique
+                    || change instanceof SessionCommand.DeclareKey
+                    || change instanceof SessionCommand.DropKey);
+  }
+
+  /** Whether it uses up an idempotency key, as any change does but those of users and teams. */
+  public boolean usesUpKey() {
+    return !changes.stream()
+        .allMatch(change ->
+            change instanceof SessionCommand.ReplaceUser
+                || change instanceof SessionCommand.ReplaceTeam);
+  }
+
   public List<SessionCommand> changes() {
     return changes;
   }

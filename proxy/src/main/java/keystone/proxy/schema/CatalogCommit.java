@@ -3,6 +3,7 @@ package keystone.proxy.schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import keystone.model.ErrorCode;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.catalog.CatalogDraft;
@@ -22,8 +23,8 @@ import keystone.wire.directory.SessionCommand;
  * Publishes a {@link CatalogDraft}. Whatever takes long comes first, and leaves nothing behind if
  * it fails. One log entry then decides all of the changes, and the transaction's writes (C7).
  *
- * <p>Both ways to publish return the commit's version. They throw {@link RetryReason} if nothing
- * was applied, and a replay will tell why.
+ * <p>All ways to publish return the commit's version. They throw {@link RetryReason} if nothing was
+ * applied, and a replay will tell why.
  */
 public final class CatalogCommit {
   private final Administration administration;
@@ -48,7 +49,7 @@ public final class CatalogCommit {
     this.uniques = new UniqueBuilds(administration, lifeline);
   }
 
-  /** For a transaction whose writes are prepared. It has no schema commands. */
+  /** For a transaction whose writes are prepared. It changes no constraints. */
   public long publishWith(PendingWrites.Claim prepared, WriteSet writes) {
     try (ClosedTypes closed = new ClosedTypes(administration, guard)) {
       List<SessionCommand> changes = guarded(closed.judge(draft, writes));
@@ -95,6 +96,19 @@ public final class CatalogCommit {
       uniques.create(only, this::declare);
       return administration.knownVersion();
     }
+    return buildAndPublish(this::publish);
+  }
+
+  /** For a transaction that changes constraints, and prepares a write once they are built. */
+  public long publishWithLast(Supplier<PendingWrites.Claim> prepare) {
+    draft.awaitedBuilds().forEach(uniques::join);
+    return buildAndPublish(changes -> {
+      PendingWrites.Claim prepared = prepare.get();
+      return publishTogether(guarded(changes), prepared);
+    });
+  }
+
+  private long buildAndPublish(ToLongFunction<List<SessionCommand>> publish) {
     List<Integer> tentative = new ArrayList<>();
     try {
       List<SessionCommand> changes = new ArrayList<>();
@@ -106,20 +120,22 @@ public final class CatalogCommit {
           changes.add(change);
         }
       }
-      return publishBehindFence(changes);
+      return publishBehindFence(changes, publish);
     } finally {
       tentative.forEach(uniques::release);
     }
   }
 
-  private long publishBehindFence(List<SessionCommand> changes) {
+  private long publishBehindFence(
+      List<SessionCommand> changes, ToLongFunction<List<SessionCommand>> publish) {
     KeyChanges keys = new KeyChanges(administration);
     Catalog.Fence fence = keys.close(changes);
     if (fence == null) {
-      return publish(changes);
+      return publish.applyAsLong(changes);
     }
     try {
-      return publish(changes.stream().map(change -> keys.behind(fence, change)).toList());
+      return publish.applyAsLong(
+          changes.stream().map(change -> keys.behind(fence, change)).toList());
     } finally {
       administration.reopen(fence);
     }

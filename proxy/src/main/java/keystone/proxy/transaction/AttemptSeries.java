@@ -19,6 +19,7 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.feed.Author;
 import keystone.proxy.locks.LockEscalation;
+import keystone.proxy.locks.PendingWrites;
 import keystone.proxy.management.AdministrativeCalls;
 import keystone.proxy.management.ClientContext;
 import keystone.proxy.management.LastingEffects;
@@ -215,9 +216,22 @@ final class AttemptSeries {
     return begin(speculation.known(), speculation);
   }
 
-  /** A new attempt outside the series, which only reads. The caller releases it. */
-  Attempt readerAtNewVersion() {
-    Snapshot snapshot = graph.directory().awaitSnapshot(lifeline);
+  boolean readsCheckpoint() {
+    return checkpoint != null;
+  }
+
+  /**
+   * An attempt outside the series, which reads a new version or the same checkpoint. The caller
+   * releases it.
+   */
+  Attempt newReader() {
+    Snapshot snapshot;
+    if (readsCheckpoint()) {
+      snapshot = latest().snapshot();
+      snapshot.hold();
+    } else {
+      snapshot = graph.directory().awaitSnapshot(lifeline);
+    }
     version = snapshot.version();
     return new Attempt(graph, client, new Inputs(graph), snapshot, AttemptMode.READ_ONLY, null);
   }
@@ -258,7 +272,10 @@ final class AttemptSeries {
     if (idempotencyKey != null) {
       idempotencyKey.unmark(current);
     }
-    boolean usesKey = idempotencyKey != null && !current.writes().cancelsOut();
+    boolean usesKey =
+        idempotencyKey != null
+            && (!current.writes().cancelsOut()
+                || (usesKeyForCatalog(current) && !preparesKeyLast(current)));
     List<Change> changes = current.finalChanges(usesKey ? idempotencyKey : null);
     if (changes.isEmpty()) {
       return false;
@@ -268,6 +285,27 @@ final class AttemptSeries {
     }
     overtaking.prepare(current, changes, history.isReplayable());
     return true;
+  }
+
+  /** A prepare would not outlast a constraint's build, or its fence (W9). */
+  boolean preparesKeyLast(Attempt current) {
+    return usesKeyForCatalog(current) && current.draft().changesConstraints();
+  }
+
+  /** Prepares the key's record alone, in an attempt that takes the current one's place. */
+  PendingWrites.Claim prepareKey() {
+    IdempotencyKey key = requireNonNull(idempotencyKey);
+    releaseAttempt();
+    Snapshot snapshot = graph.directory().awaitSnapshot(lifeline);
+    Attempt alone = new Attempt(graph, client, inputs, snapshot, AttemptMode.READ_WRITE, null);
+    attempt = alone;
+    key.requireUnused(alone);
+    locks().prepare(alone, alone.finalChanges(key), history.isReplayable());
+    return requireNonNull(locks().pending().claim());
+  }
+
+  private boolean usesKeyForCatalog(Attempt current) {
+    return idempotencyKey != null && current.changesCatalog() && current.draft().usesUpKey();
   }
 
   /** The attempt in which a statement has just succeeded. */

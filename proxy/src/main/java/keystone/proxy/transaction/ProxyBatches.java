@@ -35,24 +35,35 @@ final class ProxyBatches implements Batches {
   }
 
   private final AttemptSeries parent;
+  private final PreparedStatement.Kind kind;
   private final Supplier<ProxyTransaction> beginBatch;
   private @Nullable ProxyTransaction running;
-  private String lastId = "";
+  private String lastId;
   private long committed;
 
-  ProxyBatches(AttemptSeries parent, Supplier<ProxyTransaction> beginBatch) {
+  ProxyBatches(
+      AttemptSeries parent,
+      String parentId,
+      PreparedStatement.Kind kind,
+      Supplier<ProxyTransaction> beginBatch) {
+    this.kind = kind;
     this.parent = parent;
+    this.lastId = parentId;
     this.beginBatch = beginBatch;
   }
 
   @Override
   public Map<Counter, Long> commit(Work work) {
+    if (parent.readsCheckpoint()) {
+      // A new transaction would find the checkpoint by its name, which may be another's by now.
+      readLatest(work::run);
+      return Map.of();
+    }
     return parent.standAside(() -> {
       try (ProxyTransaction batch = beginBatch.get()) {
         running = batch;
         lastId = batch.id();
-        Summary summary =
-            batch.runAndCommit(new Part(PreparedStatement.Kind.WRITE, work), Map.of(), _ -> {});
+        Summary summary = batch.runAndCommit(new Part(kind, work), Map.of(), _ -> {});
         committed++;
         return summary.counters();
       } finally {
@@ -73,7 +84,7 @@ final class ProxyBatches implements Batches {
 
   @Override
   public void readLatest(Consumer<Graph> work) {
-    Attempt latest = parent.standAside(parent::readerAtNewVersion);
+    Attempt latest = parent.standAside(parent::newReader);
     try {
       Work reading =
           graph -> {

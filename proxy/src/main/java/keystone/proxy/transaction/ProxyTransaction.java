@@ -288,7 +288,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   private AttemptMode autoCommitMode(
       PreparedStatement statement, @Nullable TransactionCommit commit) {
-    if (!statement.writesInBatches()) {
+    if (!statement.runsInBatches()) {
       return commit == null || options.readOnly()
           ? AttemptMode.READ_ONLY
           : new AttemptMode.AutoCommit(commit.deletes());
@@ -296,7 +296,12 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     if (attempts.hasIdempotencyKey()) {
       throw KeystoneException.unsupported("An idempotency key for CALL { } IN TRANSACTIONS");
     }
-    batches = new ProxyBatches(attempts, this::beginBatch);
+    batches =
+        new ProxyBatches(
+            attempts,
+            id(),
+            statement.kind() == Kind.READ ? Kind.READ : Kind.WRITE,
+            this::beginBatch);
     attempts.client.calls().holdNothing();
     return new AttemptMode.Batched(batches);
   }

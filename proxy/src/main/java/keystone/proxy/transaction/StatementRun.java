@@ -45,12 +45,12 @@ final class StatementRun implements Supplier<Summary> {
     this.speculates =
         writes
             ? forecast.trySpeculativeWrite()
-            : forecast.isAlone() && !statement.writesInBatches() && !attempts.hasIdempotencyKey();
+            : forecast.isAlone() && !statement.runsInBatches() && !attempts.hasIdempotencyKey();
   }
 
   /** Whether it may leave its transaction something to commit. */
   static boolean writes(PreparedStatement statement) {
-    return statement.kind() != Kind.READ && !statement.writesInBatches();
+    return statement.kind() != Kind.READ && !statement.runsInBatches();
   }
 
   @Override

@@ -85,7 +85,11 @@ final class TransactionCommit {
       // A build may take hours.
       attempt.releaseSnapshot();
       attempts.meter.excuseStep();
-      return client.publish(draft, commit::publishAlone);
+      return client.publish(
+          draft,
+          attempts.preparesKeyLast(attempt)
+              ? () -> commit.publishWithLast(attempts::prepareKey)
+              : commit::publishAlone);
     }
   }
 

@@ -6,17 +6,18 @@ import keystone.query.graph.Graph;
 
 /** Names that need tokens before a plan can run. It must then be planned again. */
 public record NewNames(List<String> labels, List<String> types, List<String> properties) {
+  /** But for the stamp's. */
   public boolean isEmpty() {
-    return labels.isEmpty() && types.isEmpty() && properties.isEmpty();
+    return labels.isEmpty() && types.isEmpty() && properties.size() == (hasStamp() ? 1 : 0);
   }
 
-  /** Makes some or all of them. The stamp's name goes by itself, since no team pays for it. */
+  /** That name is made by itself, since no team pays for it and a checkpoint is read without it. */
+  public boolean hasStamp() {
+    return properties.contains(LabelMarks.CREATION_STAMP);
+  }
+
   void createIn(Graph graph) {
-    if (properties.contains(LabelMarks.CREATION_STAMP)) {
-      graph.createStampToken();
-    } else {
-      graph.createTokens(labels, types, properties);
-    }
+    graph.createTokens(labels, types, properties);
   }
 
   void addAll(NewNames more) {

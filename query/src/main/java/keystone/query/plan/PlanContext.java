@@ -101,8 +101,9 @@ final class PlanContext {
     this.positions = statement.positions();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
-    this.writes = statement.writes();
-    this.onlyReads = !statement.writes() && Mentions.of(source.query).procedures.isEmpty();
+    // Others may write between two batches.
+    this.writes = statement.writes() || statement.batches();
+    this.onlyReads = !writes && Mentions.of(source.query).procedures.isEmpty();
     this.deleteIsOnlyWrite =
         source.query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
     this.mayMeetDeleted =

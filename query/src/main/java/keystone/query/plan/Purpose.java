@@ -15,11 +15,12 @@ import keystone.query.PreparedStatement.Kind;
  */
 public record Purpose(Kind kind, Kind reportedKind, Set<String> onlySystemChanges) {
   public static Purpose of(CheckedStatement statement, Query query) {
-    if (statement.writes()) {
+    Mentions mentions = Mentions.of(query);
+    // Beside batches, administrative calls act at once.
+    if (statement.writes() || (statement.batches() && mentions.writes)) {
       Kind kind = query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
       return new Purpose(kind, kind, Set.of());
     }
-    Mentions mentions = Mentions.of(query);
     return new Purpose(
         mentions.writes ? Kind.ADMINISTRATIVE : Kind.READ,
         mentions.procedures.stream().anyMatch(Purpose::isSystemCall)

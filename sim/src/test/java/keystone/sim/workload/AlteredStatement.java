@@ -50,8 +50,8 @@ record AlteredStatement(PreparedStatement statement, UnaryOperator<Graph> alter)
   }
 
   @Override
-  public boolean writesInBatches() {
-    return statement.writesInBatches();
+  public boolean runsInBatches() {
+    return statement.runsInBatches();
   }
 
   @Override

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Unique;
+import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
@@ -354,6 +356,73 @@ final class CatalogCommitTest {
           cluster.start(1, keyed, one -> CalmCluster.autoCommit(one, statement, Map.of())));
     }
     assertThat(run(COUNTED)).isEqualTo("[1]");
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  @ValueSource(
+      strings = {
+        "CREATE ROLE clerk",
+        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'OFF'",
+        "CREATE (n) DELETE n WITH 1 AS one " + EXPIRE
+      })
+  void ofTwoChangesUnderOneKeyOnlyOneIsApplied(String change) {
+    OpenTransaction dryRun = begin(change);
+    String drafted = view(dryRun::run);
+    assertThat(dryRun.run("RETURN 1 / 0")).contains("zero");
+
+    List<CompletableFuture<String>> both = List.of(startKeyed(0, change), startKeyed(1, change));
+
+    assertThat(both).map(cluster::await).containsExactlyInAnyOrder("ok", "ALREADY_APPLIED");
+    assertThat(view(this::run)).isEqualTo(drafted);
+    assertThat(cluster.await(startKeyed(1, COUNT))).isEqualTo("ALREADY_APPLIED");
+  }
+
+  @Test
+  void aFailedBuildOrAChangeOfAUserLeavesTheKeyFree() {
+    assertThat(
+            cluster.await(
+                startKeyed(1, "CREATE CONSTRAINT n FOR (p:Person) REQUIRE p.n IS UNIQUE")))
+        .isEqualTo("CONSTRAINT_CREATION_FAILED");
+    assertThat(
+            cluster.await(
+                startKeyed(
+                    1,
+                    "CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})")))
+        .isEqualTo("ok");
+    assertThat(cluster.await(startKeyed(1, cluster.identityOf("root"), COUNT))).isEqualTo("ok");
+  }
+
+  @Test
+  void aConstraintWhoseKeyIsUsedDuringItsBuildIsNotPublished() {
+    run("UNWIND range(5, 1000) AS id CREATE (:Person {id: id, phone: id})");
+    String before = view(this::run);
+    CompletableFuture<String> building = startKeyed(1, PHONES);
+    cluster.runUntil(() -> cluster.catalog().uniques().stream().anyMatch(Unique::isTentative));
+
+    assertThat(cluster.await(startKeyed(0, "CREATE ()"))).isEqualTo("ok");
+
+    assertThat(cluster.await(building)).isEqualTo("ALREADY_APPLIED");
+    assertThat(view(this::run)).isEqualTo(before);
+  }
+
+  private CompletableFuture<String> startKeyed(int proxy, String statement) {
+    return startKeyed(proxy, Identity.ANONYMOUS, statement);
+  }
+
+  private CompletableFuture<String> startKeyed(int proxy, Identity user, String statement) {
+    return cluster.start(
+        proxy,
+        user,
+        new TransactionOptions(false, 0, Map.of("idempotencyKey", "once")),
+        one -> {
+          try {
+            CalmCluster.autoCommit(one, statement, Map.of());
+            return "ok";
+          } catch (KeystoneException e) {
+            return e.code().name();
+          }
+        });
   }
 
   @Test

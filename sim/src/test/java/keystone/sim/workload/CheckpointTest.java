@@ -88,6 +88,42 @@ final class CheckpointTest {
   }
 
   @Test
+  void batchesThatOnlyReadNeedNoWriteAccessAndAllReadTheCheckpoint() {
+    String batches =
+        "MATCH (a:A) CALL (a) { MATCH (a)-->(b) RETURN b, b.x AS x } IN TRANSACTIONS OF 7 ROWS CALL (b) { RETURN b.x AS y } IN TRANSACTIONS RETURN count(*), sum(x), sum(y), sum(a.x)";
+    cluster.run(0, "CALL keystone.checkpoint('c')");
+    cluster.run(0, "MATCH (a:A) SET a.x = 2");
+    cluster.run(0, "CREATE INDEX later FOR (a:A) ON (a.x)");
+
+    assertThat(asOf("c", batches)).isEqualTo("[50, 1275, 1275, 1275]");
+    assertThat(inReadMode(batches)).isEqualTo("[50, 100, 100, 100]");
+    assertThat(asOf("c", batches)).isEqualTo("[50, 1275, 1275, 1275]");
+    for (String write :
+        List.of(
+            "CALL () { CREATE () } IN TRANSACTIONS",
+            "CALL () { RETURN 1 AS n } IN TRANSACTIONS CALL keystone.setTeam('t', {share: 2}) RETURN n")) {
+      assertThatThrownBy(() -> inReadMode(write)).hasMessageContaining("read access mode");
+      assertThatThrownBy(() -> asOf("c", write)).hasMessageContaining("read access mode");
+    }
+    cluster.run(0, "CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
+    cluster.run(
+        0,
+        cluster.identityOf("root"),
+        "CALL keystone.setUser('ann', {password: 'a long password', role: 'read'})");
+    assertThat(cluster.run(0, cluster.identityOf("ann"), batches)).isEqualTo("[50, 100, 100, 100]");
+    assertThat(asOf(cluster.identityOf("ann"), "c", batches)).isEqualTo("[50, 1275, 1275, 1275]");
+  }
+
+  @Test
+  void itIsProjectedThoughTheSchemaHasChanged() {
+    cluster.run(0, "CALL keystone.checkpoint('c')");
+    cluster.run(0, "CREATE INDEX later FOR (a:A) ON (a.x)");
+    assertThat(
+            asOf("c", "CALL gds.graph.project('g', 'A', 'E') YIELD nodeCount, relationshipCount"))
+        .isEqualTo("[50, 50]");
+  }
+
+  @Test
   void todaysRightsApply() {
     cluster.run(0, "CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
     Identity root = cluster.identityOf("root");
@@ -200,6 +236,14 @@ final class CheckpointTest {
     cluster.simulation.runFor(Duration.ofSeconds(40));
     assertThat(before.archive().header()).isNotEmpty();
     assertThat(cluster.history()).isEqualTo(before);
+  }
+
+  private String inReadMode(String statement) {
+    return cluster.await(
+        cluster.start(
+            1,
+            new TransactionOptions(true, 0, Map.of()),
+            transaction -> CalmCluster.autoCommit(transaction, statement, Map.of())));
   }
 
   private String asOf(Object checkpoint, String statement) {
