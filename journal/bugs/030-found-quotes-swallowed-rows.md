@@ -6,8 +6,11 @@ was 0. Release 0.3.0 did the same.
 **Cause.** Databases write files with tabs or bars and no quoting. A cell that began with `"` and a later one that ended with it were read as
 one quoted cell. Those bytes are valid CSV too.
 
-**Fix.** A record of several lines is refused if each of its lines has the header's width. `--quotes` or `--no-quotes` says which is meant.
+**Fix.** A record of several lines is refused if its first and last lines have at least the header's width. `--quotes` or `--no-quotes` says which is meant.
 The parser cannot turn quoting off, so it is given half of a character as its quote, with which no decoded cell starts.
+
+**A first fix** wanted exactly that width of every line. Its tester got past it with a trailing delimiter, a line of one space, and a file of
+one column.
 
 **Not taken.** The same test for commas and semicolons would refuse ordinary CSV, such as an id beside an address of two lines with a comma in
 the second. Files with those delimiters cannot hold free text without quoting, so quotes there are taken at their word. A whole cell in quotes

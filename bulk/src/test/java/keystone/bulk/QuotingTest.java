@@ -18,6 +18,7 @@ final class QuotingTest extends ImportFixture {
       strings = {
         "id\ttext\n1\t\"It was\n2\tlate\n3\tby then.\"\n",
         "id|text\r\n1|\"It was\r\n2|late\r\n\r\n3|by then.\"",
+        "id|text\n1|\"It was|\n \n2|late\n3|by then.\"|\n",
         "id\ttext\r1\t\"It was\r2\tlate\r3\tby then.\"\r"
       })
   void linesThatMayBeRowsNeedTheFlag(String content) throws IOException {
@@ -50,6 +51,12 @@ final class QuotingTest extends ImportFixture {
   void aCellOfSeveralLinesNeedsNone(String content) throws IOException {
     nodes("Line=" + file("lines.txt", content));
     assertThat(load().vertices()).isEqualTo(2);
+  }
+
+  @Test
+  void soDoThoseOfASingleColumn() throws IOException {
+    nodes("Word=" + file("words.txt", "id\n\"It\nwas\nlate\"\n"));
+    assertRefusal().contains("line 2", "--no-quotes");
   }
 
   @Test

@@ -1,8 +1,12 @@
 package keystone.bulk.table;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * A record of several lines that reads as several rows if quotes are text. Databases write files
- * with tabs or bars that way, whereas those with commas or semicolons are CSV, which always quotes.
+ * with tabs, bars or one column that way, whereas those with commas or semicolons are CSV, which
+ * always quotes.
  */
 final class DoubtfulRecord {
   private DoubtfulRecord() {}
@@ -10,12 +14,12 @@ final class DoubtfulRecord {
   static boolean mayBeRows(CharSequence record, CsvTable.Format format) {
     char delimiter = format.delimiter();
     int perRow = format.header().size() - 1;
-    return delimiter != ','
-        && delimiter != ';'
-        && record
-            .toString()
-            .lines()
-            .filter(line -> !line.isEmpty())
-            .allMatch(line -> line.chars().filter(c -> c == delimiter).count() == perRow);
+    if (perRow > 0 && (delimiter == ',' || delimiter == ';')) {
+      return false;
+    }
+    // A bad row between the two says nothing about their quotes.
+    List<String> lines = record.toString().lines().toList();
+    return Stream.of(lines.getFirst(), lines.getLast())
+        .allMatch(line -> line.chars().filter(c -> c == delimiter).count() >= perRow);
   }
 }

@@ -128,7 +128,7 @@ final class RecordCutter {
         && DoubtfulRecord.mayBeRows(CharBuffer.wrap(buffer, cut, end - cut), format)) {
       throw failure(
           linesBeforeCut,
-          "cannot tell whether quotes join this line and those after it into one row, since each has"
+          "cannot tell whether quotes join this line and those after it into one row, since they have"
               + " the header's width. Pass --quotes if they do, or --no-quotes if they are text");
     }
   }
