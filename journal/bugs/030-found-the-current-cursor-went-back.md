@@ -3,12 +3,15 @@
 **Found by** the third tester of connectors, a model. A consumer followed the manual's recipe inside one managed transaction, and got 49 events
 for 30 payments. Release 0.3.0 did the same.
 
-**Cause.** A query reads all that is archived, which may be past its transaction's version. `db.cdc.current()` stayed at that version.
+**Cause.** A query read all that was archived, which could be past its transaction's version. `db.cdc.current()` stayed at that version.
 
-**Fix.** It is at least the version of the latest event that the transaction has read. Under `asOf` it stays the checkpoint's, from which a
-copy must follow.
+**Fix.** A query ends at its transaction's version (D5), so the graph, the events and the cursor agree. Under `asOf` it still goes on, since a
+copy of the checkpoint follows from there.
 
-**Not taken.** Ending each query at its transaction's version needs no state. But an event would then wait for two of the archive's epochs and
-not one, and a consumer that polls in one transaction would stop getting events.
+**A first fix** moved `db.cdc.current()` along with the events read, to spare the cost below. Its tester then copied the graph in such a
+transaction, followed from that cursor, and missed ten writes. That was worse than the bug.
 
-**Test.** `ChangeFeedTest.theCurrentCursorIsNotBeforeAnEventThatItsTransactionHasHad`, which failed before, and the broken rule D5p.
+**Cost.** An event that commits while a query waits for the archive comes with the next query, up to a second later than before. That is by
+reasoning, and was not timed. A consumer that polls within one transaction gets nothing new.
+
+**Test.** `ChangeFeedTest.aTransactionsEventsAndCurrentCursorEndAtItsVersion`, which catches the broken rule D5p.

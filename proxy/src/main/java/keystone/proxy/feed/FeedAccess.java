@@ -17,7 +17,8 @@ import keystone.wire.history.HistoryState;
 /**
  * What a transaction reads the change feed through. Its methods block the fiber.
  *
- * @param version that of the transaction's {@link FeedProgress}
+ * @param version the one that the transaction reads
+ * @param lastVersion no query gives a later event
  * @param checkpoint is run between steps of work. It may wait, or throw
  * @param charge takes bytes from the transaction's memory, or gives them back if they are negative
  * @param visibility gives what the user may see now, by a catalog's tokens
@@ -27,6 +28,7 @@ public record FeedAccess(
     ArchiveLinks links,
     Lifeline lifeline,
     long version,
+    long lastVersion,
     Runnable checkpoint,
     LongConsumer charge,
     long memoryLimitBytes,

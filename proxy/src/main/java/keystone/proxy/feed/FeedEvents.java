@@ -30,7 +30,6 @@ public final class FeedEvents {
   private final FeedAccess access;
 
   private final Predicate<Author> showsMetadataOf;
-  private final FeedProgress progress;
   private final FeedRecords records;
   private final Map<FeedKey, FeedRecord.End> ends = new HashMap<>();
   private final Seal seal;
@@ -40,12 +39,7 @@ public final class FeedEvents {
   private Map<String, @Nullable Object> metadata = Map.of();
 
   private FeedEvents(
-      FeedAccess access,
-      Predicate<Author> showsMetadataOf,
-      FeedProgress progress,
-      String from,
-      ChangeFeed.Shard shard) {
-    this.progress = progress;
+      FeedAccess access, Predicate<Author> showsMetadataOf, String from, ChangeFeed.Shard shard) {
 
     this.access = access;
 
@@ -74,13 +68,9 @@ public final class FeedEvents {
    * @param showsMetadataOf passes the users whose transactions' metadata it may see
    */
   public static Stream<ChangeEvent> after(
-      String from,
-      ChangeFeed.Shard shard,
-      FeedAccess access,
-      Predicate<Author> showsMetadataOf,
-      FeedProgress progress) {
+      String from, ChangeFeed.Shard shard, FeedAccess access, Predicate<Author> showsMetadataOf) {
 
-    FeedEvents events = new FeedEvents(access, showsMetadataOf, progress, from, shard);
+    FeedEvents events = new FeedEvents(access, showsMetadataOf, from, shard);
     return Stream.iterate(events.next(), Optional::isPresent, _ -> events.next())
         .map(Optional::orElseThrow)
         .onClose(events.records::close);
@@ -95,7 +85,6 @@ public final class FeedEvents {
       }
       if (subject != null) {
         cursor = cursor.at(record.key()).pastEvent(!records.isOfFirstLevel(), access.sight());
-        progress.noteEvent(record.key().version());
         TransactionId id = record.key().transaction();
         return Optional.of(
             new ChangeEvent(

@@ -43,8 +43,14 @@ final class FeedRecords implements AutoCloseable {
     archive = new ArchiveReader(access.links(), access.lifeline(), () -> access.lookFrom(after));
   }
 
-  /** Null once it has passed the transaction's version, and all that was archived by then (D5). */
+  /** Null at the end of the read (D5). */
   @Nullable FeedRecord next() {
+    FeedRecord record = nextArchived();
+    return record == null || record.key().version() > access.lastVersion() ? null : record;
+  }
+
+  /** Null once it has passed the transaction's version, and all that was archived by then. */
+  private @Nullable FeedRecord nextArchived() {
     while (true) {
       access.checkpoint().run();
       if (merged == null && merge != null) {

@@ -9,7 +9,6 @@ import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Caller;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.feed.Author;
-import keystone.proxy.feed.FeedProgress;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
 import keystone.wire.directory.SessionCommand;
@@ -22,20 +21,8 @@ public record ClientContext(
     Lifeline lifeline,
     RightsWatch rights,
     AdministrativeCalls calls,
-    LastingEffects effects,
-    FeedProgress feedProgress)
+    LastingEffects effects)
     implements Caller {
-  public ClientContext(
-      ManagementServices services,
-      Identity identity,
-      Author author,
-      Lifeline lifeline,
-      RightsWatch rights,
-      AdministrativeCalls calls,
-      LastingEffects effects) {
-    this(services, identity, author, lifeline, rights, calls, effects, new FeedProgress());
-  }
-
   @Override
   public Author author() {
     return author.withUserId(userId());

@@ -58,8 +58,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
       meter.stop();
       meter.excuseStep();
     }
-    return FeedEvents.after(
-        cursor, shard, access(), authorsShown(), client.caller().feedProgress());
+    return FeedEvents.after(cursor, shard, access(), authorsShown());
   }
 
   /** Each is judged by its name of today. One who was dropped is not whoever has the name now. */
@@ -88,7 +87,8 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
         client.services().directory(),
         client.services().archive(),
         client.caller().lifeline(),
-        client.caller().feedProgress().currentVersion(attempt.snapshot()),
+        attempt.snapshot().version(),
+        attempt.snapshot().isOfCheckpoint() ? Long.MAX_VALUE : attempt.snapshot().version(),
         attempt::checkpoint,
         attempt::charge,
         attempt.memoryLimitBytes(),

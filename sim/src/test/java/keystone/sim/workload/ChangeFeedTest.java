@@ -95,24 +95,25 @@ final class ChangeFeedTest {
   }
 
   @Test
-  void theCurrentCursorIsNotBeforeAnEventThatItsTransactionHasHad() {
-    String count = "CALL db.cdc.query($from) YIELD id RETURN count(*)";
+  void aTransactionsEventsAndCurrentCursorEndAtItsVersion() {
+    String values = "CALL db.cdc.query($from) YIELD event RETURN event.state.after.properties.x";
+    run("MATCH (a:A {id: 1}) SET a.x = 2");
     var consumer =
         cluster.start(
             1,
             transaction -> {
-              CalmCluster.step(transaction, "CALL db.cdc.current()", Map.of());
+              CalmCluster.step(transaction, "MATCH (a:A {id: 1}) RETURN a.x", Map.of());
               Fiber.sleep(Duration.ofSeconds(5).toNanos());
-              assertThat(CalmCluster.step(transaction, count, Map.of("from", from)))
-                  .isEqualTo("[1]");
-              return CalmCluster.step(transaction, "CALL db.cdc.current()", Map.of());
+              return List.of(
+                  CalmCluster.step(transaction, values, Map.of("from", from)),
+                  CalmCluster.step(transaction, "CALL db.cdc.current()", Map.of()));
             });
     cluster.simulation.runFor(Duration.ofSeconds(1));
-    run("MATCH (a:A {id: 1}) SET a.x = 2");
-    String row = cluster.await(consumer);
-    from = row.substring(1, row.length() - 1);
     run("MATCH (a:A {id: 1}) SET a.x = 3");
+    List<String> seen = cluster.await(consumer);
+    from = seen.getLast().substring(1, seen.getLast().length() - 1);
 
+    assertThat(seen.getFirst()).isEqualTo("[2]");
     assertThat(events("[]", "event.state.after.properties.x")).isEqualTo("[3]");
   }
 
