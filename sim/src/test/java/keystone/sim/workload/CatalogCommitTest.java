@@ -395,12 +395,13 @@ final class CatalogCommitTest {
 
   @Test
   void aConstraintWhoseKeyIsUsedDuringItsBuildIsNotPublished() {
-    run("UNWIND range(5, 1000) AS id CREATE (:Person {id: id, phone: id})");
     String before = view(this::run);
     CompletableFuture<String> building = startKeyed(1, PHONES);
     cluster.runUntil(() -> cluster.catalog().uniques().stream().anyMatch(Unique::isTentative));
 
+    cluster.cluster.proxies().get(1).pause();
     assertThat(cluster.await(startKeyed(0, "CREATE ()"))).isEqualTo("ok");
+    cluster.cluster.proxies().get(1).resume();
 
     assertThat(cluster.await(building)).isEqualTo("ALREADY_APPLIED");
     assertThat(view(this::run)).isEqualTo(before);
