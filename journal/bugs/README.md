@@ -302,3 +302,28 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [An operator's wait for an index had another team refused](030-h6-wait-for-an-index-limited-other-teams.md)
 - [Empty lists, deleted vertices and bad dates ended otherwise than in Neo4j](030-w6-empty-lists-deleted-vertices-and-dates.md)
 - [A unique constraint chose another shortest path](030-w7-a-constraint-chose-another-path.md)
+- [Two exceptions to erasure's deadline](030-c3-exceptions-to-the-deadline.md)
+- [What a limited user can still learn](030-c5-what-limited-users-still-learn.md)
+- [A hidden vertex showed at checkpoints once it was deleted](030-c6-last-labels.md)
+- [A dropped checkpoint stayed with its twin](030-found-a-dropped-checkpoint-stayed-with-its-twin.md)
+- [After a restart, a setting was refused for a rival that did not exist](030-found-a-new-proxy-outdated-a-setting.md)
+- [A pause dated history early](030-found-a-pause-dated-history-early.md)
+- [A paused proxy's transactions were not shown, and then committed](030-found-a-paused-proxys-transactions-vanished.md)
+- [After a rebuild, a repeat under an idempotency key applied again](030-found-a-rebuild-forgot-idempotency-keys.md)
+- [A shorter retention expired edges that came while its command was on its way](030-found-a-shorter-retention-raced-old-edges.md)
+- [A command timed out while its catalog was arriving](030-found-a-slow-catalog-timed-commands-out.md)
+- [An early prepare used up an idempotency key](030-found-an-early-prepare-used-up-a-key.md)
+- [An index build takes an earlier release's segment in one job](030-found-an-index-build-takes-a-large-segment-whole.md)
+- [Batches that only read were refused as writes](030-found-batches-that-only-read-were-refused.md)
+- [Changes of the catalog left their idempotency key free](030-found-changes-of-the-catalog-left-their-key-free.md)
+- [Commands waited for a silent store, and gave up on a slow one](030-found-commands-confused-slow-and-silent.md)
+- [Some connections to a store went unchecked](030-found-connections-that-went-unchecked.md)
+- [Imports and the feed forgot a constraint that was being built again](030-found-constraints-lapsed-after-a-rebuild.md)
+- [Gaps between edge ids cost a cold read a reply for each doubling](030-found-gaps-in-edge-ids-slowed-cold-reads.md)
+- [HTTP cut a reply that was being read](030-found-http-cut-a-reply-that-was-being-read.md)
+- [Long updates moved past changes, or starved](030-found-long-updates-moved-wrongly-or-starved.md)
+- [Two quotes in a file with tabs swallowed the rows between them](030-found-quotes-swallowed-rows.md)
+- [A rebuild spoilt a checkpoint, and was refused after a takeover](030-found-rebuilds-beside-checkpoints-and-takeovers.md)
+- [The feed's current cursor went back within a transaction](030-found-the-current-cursor-went-back.md)
+- [Scans together delay short statements past their bound (open)](030-h7-scans-delay-short-statements.md)
+- [Leads of the testers of 0.3.0 that have no entry of their own](030-leads.md)
