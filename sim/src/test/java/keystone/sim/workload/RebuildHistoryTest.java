@@ -108,12 +108,12 @@ final class RebuildHistoryTest extends RebuildFixture {
     Set<Object> before = edges();
     loseDisks(victims);
     HistoryLayout former = new HistoryLayout(observer.image().clusterId(), 0);
-    long frontier = observer.history().state().archive().frontier();
+    long frontier = await(() -> Fiber.await(directory().look())).state().archive().frontier();
     Epoch foreign =
         new Epoch(
             observer.image().level(),
             frontier,
-            frontier + 1,
+            frontier + 1_000,
             0,
             0,
             "",
