@@ -18,9 +18,12 @@ After that they leave it out, and if it does come back, it ends those transactio
 
 The absence counts from when the last answered tick was *sent*. A reply can wait in the socket for the whole pause, and would then look fresh.
 
-**Cost.** After a proxy's crash, both commands fail for 20 s unless it restarts at its address. A statement in batches no longer outlives such a pause.
+At first a returning proxy ended only transactions that were 20 s old, to spare those that arrive as it wakes. A tester of the fix (a model) began one 12 s into a cut
+of 25 s, which was left out and then committed. It now ends them all.
+
+**Cost.** After a proxy's crash, both commands fail for 20 s unless it restarts at its address. A statement in batches no longer outlives such a pause, and a request that arrives just as it ends may fail as retryable.
 
 **Limits.** A proxy is left out at once if it was shutting down, or if the one that is asked started after it was given up: the directory logs neither why
 nor when a session ended. A proxy of 0.3.0 ends nothing on its return.
 
-**Tests.** Three cases of `ActivityTest`, with the broken rules W18a and W18b.
+**Tests.** Four cases of `ActivityTest`, with the broken rules W18a and W18b.

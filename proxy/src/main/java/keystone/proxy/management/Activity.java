@@ -162,8 +162,7 @@ public final class Activity {
   }
 
   private void endForgotten() {
-    roster.terminateOlderThan(
-        Absences.LIMIT_NANOS,
+    roster.terminateAll(
         new KeystoneException(
             ErrorCode.UNAVAILABLE,
             "The proxy was out of touch with the cluster for too long. Nothing was applied; retry"));

@@ -94,12 +94,10 @@ public final class Roster {
   }
 
   /** It does not wait, and so needs no fiber. */
-  void terminateOlderThan(long nanos, KeystoneException reason) {
+  void terminateAll(KeystoneException reason) {
     for (Page page : pages) {
-      page.loop.execute(() ->
-          List.copyOf(page.open.values()).stream()
-              .filter(open -> open.describe("").elapsedNanos() >= nanos)
-              .forEach(open -> open.terminate(reason)));
+      page.loop.execute(
+          () -> List.copyOf(page.open.values()).forEach(open -> open.terminate(reason)));
     }
   }
 

@@ -1,9 +1,12 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.time.Duration;
+import java.util.Map;
+import keystone.proxy.transaction.TransactionOptions;
 import keystone.sim.cluster.Machine;
 import keystone.wire.directory.ProxyMail;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +82,23 @@ final class ActivityTest {
     assertThat(open.commit()).startsWith("UNAVAILABLE").contains("out of touch");
     assertThat(cluster.run(1, cluster.identityOf("ana"), "MATCH (n:Note) RETURN count(n)"))
         .isEqualTo("[0]");
+  }
+
+  @Test
+  void norCanOneThatBeganWhileItsProxyWasCutOff() {
+    cluster.losesTicks = true;
+    cluster.simulation.runFor(Duration.ofSeconds(12));
+    var write =
+        cluster.start(
+            1,
+            cluster.identityOf("ana"),
+            TransactionOptions.DEFAULT,
+            one -> CalmCluster.autoCommit(one, "CREATE (:Note)", Map.of()));
+    cluster.simulation.runFor(Duration.ofSeconds(13));
+
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+    cluster.losesTicks = false;
+    assertThatThrownBy(() -> cluster.await(write)).hasMessageContaining("out of touch");
   }
 
   @Test
