@@ -1,6 +1,6 @@
 # Long updates moved past changes, or starved
 
-**Found by** a developer's audit of rule I5, and the last row by the tester of clients' records (both models). All are newer than 0.3.0, but for the last.
+**Found by** a developer's audit of rule I5, and the last row by the tester of clients' records (both models). Only the last was in 0.3.0.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -24,8 +24,9 @@ On real processes the increment now commits in its third run, after 33 s. The sl
 | Serving a locked replay from answers that were asked for together | It saves round trips, and not computing |
 | Moving 100 ms after the lock | A rival on a distant proxy was still on its way, and cost the last run. It gets one more round trip |
 
-The first version of the test found nothing, since a signed-in user's runs took twice as long and each rival fell into the first. It now counts
-from the first prepare. Its first swaps were between partitions, which the digest did tell apart.
+The first version of the test found nothing, since a signed-in user's runs took twice as long and each rival fell into the first. Counting
+from its proxy's first prepare went blind in the same way, as the variant I5f showed by passing. It now counts from the update's own.
+Its first swaps were between partitions, which the digest did tell apart.
 
 ## What no build can do
 
@@ -42,5 +43,5 @@ the promise is at most 10 s. Release 0.3.0 committed such an update by breaking 
 
 **Cost.** A logged run takes a round for each property, where one did for the row. Rivals wait for the end of its last run, at most 10 s.
 
-**Tests.** `MovedUpdateTest` runs 40 kinds of read and write beside a rival of each, and random mixes, and repeats the commits one by one on a second
+**Tests.** `MovedUpdateTest` runs 39 kinds of read and write beside a rival of each, and random mixes, and repeats the commits one by one on a second
 cluster. Three cases failed before. `SlowUpdateTest` has the rest, with the variants I5e to I5j.

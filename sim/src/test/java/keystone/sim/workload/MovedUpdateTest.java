@@ -8,6 +8,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import keystone.model.PropertyMap;
+import keystone.model.change.Change;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
 import keystone.wire.storage.Prepare;
@@ -100,7 +102,7 @@ final class MovedUpdateTest {
       root / MATCH (a 1)-[e:E]->() SET e.spare = 1 RETURN 0 AS v / MATCH (a 1)-[e:E]->() SET e.w = 9 + #
       root / MATCH (a 1) SET a = {id: 1} RETURN 0 AS v / MATCH (a 1) SET a.spare = #
       root / MATCH (a 1) REMOVE a.spare RETURN 0 AS v / MATCH (a 1) SET a.spare = #
-      root / MATCH (a 1) SET a.mail = 'mine' CREATE (:N {id: 10, mail: 'theirs'}) RETURN 0 AS v / MATCH (a 1) SET a.mail = 'theirs'
+      root / MATCH (a 1) SET a.mail = a.mail + '!' RETURN 0 AS v / MATCH (a 1) SET a.mail = 'theirs'
       root / MATCH (a 1) REMOVE a:Tag RETURN 0 AS v / MATCH (a 1) SET a:Tag
       root / MATCH (a 3) DETACH DELETE a RETURN 0 AS v / MATCH (a 3), (b 7) CREATE (b)-[:E]->(a)
       root / MERGE (a 9) ON MATCH SET a.x = 1 RETURN 0 AS v / MERGE (a 9)
@@ -232,9 +234,9 @@ final class MovedUpdateTest {
         .simulation
         .network()
         .setUplink("proxy-0", new SimNetwork.Uplink(Duration.ofMillis(150).toNanos(), 0));
-    cluster.messages.clear();
+
     CompletableFuture<String> outcome = twin.start(0, user, update);
-    for (int second = 0; !outcome.isDone(); second += haveBothPrepared(cluster) ? 1 : 0) {
+    for (int second = 0; !outcome.isDone(); second += hasPrepared(cluster) ? 1 : 0) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       assertThat(cluster.await(twin.start(1, "root", rivals.apply(second)))).isEmpty();
     }
@@ -242,12 +244,14 @@ final class MovedUpdateTest {
     return outcome.join();
   }
 
-  private static boolean haveBothPrepared(CalmCluster cluster) {
+  /** Only the update stores a list. */
+  private static boolean hasPrepared(CalmCluster cluster) {
     return cluster.messages.stream()
-            .filter(Prepare.class::isInstance)
-            .map(prepare -> ((Prepare) prepare).id().session())
-            .distinct()
-            .count()
-        > 1;
+        .filter(Prepare.class::isInstance)
+        .flatMap(prepare -> ((Prepare) prepare).changes().stream())
+        .anyMatch(change ->
+            change instanceof Change.PatchVertex(_, PropertyMap patch, _)
+                && IntStream.range(0, patch.size())
+                    .anyMatch(at -> patch.valueAt(at) instanceof List));
   }
 }
