@@ -7,9 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
@@ -17,7 +15,6 @@ import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
-import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.Level;
@@ -32,18 +29,12 @@ import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
-import keystone.proxy.commit.Committer;
-import keystone.proxy.feed.Origin;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
-import keystone.proxy.records.IdempotencyKey;
-import keystone.proxy.records.LastLabels;
-import keystone.proxy.records.StagedDelete;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Batches;
-import keystone.query.graph.Footprint;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Management;
@@ -83,7 +74,7 @@ public final class Attempt implements Graph {
   private boolean hasRead;
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
-  private @Nullable IdempotencyKey usedKey;
+  private @Nullable FinalChanges finalChanges;
 
   /** As of its first logged read. */
   private int changesOfRights;
@@ -173,48 +164,11 @@ public final class Attempt implements Graph {
     return answeredUnder;
   }
 
-  /** Everything to commit, with the system's own records. Takes the key that it uses up. */
-  public List<Change> finalChanges(@Nullable IdempotencyKey key) {
-    usedKey = key;
-    List<Change> changes = writes.changes();
-    if (changes.isEmpty() && key == null) {
-      return changes;
+  public FinalChanges finalChanges() {
+    if (finalChanges == null) {
+      finalChanges = new FinalChanges(this, services, caller);
     }
-    caller.reviewRights();
-    long sizeBytes = writes.sizeBytes();
-    StagedDelete.cancelFor(changes, this);
-    if (key != null) {
-      key.markUsed(this, services.directory().latestMillis());
-    }
-    List<Change> all = withLastLabels(writes.sizeBytes() == sizeBytes ? changes : writes.changes());
-    OwnChanges.requireFitForCommit(all, writes, lifeline);
-    return all;
-  }
-
-  /** Adds the records of the labels with which these changes delete vertices (K13). */
-  public List<Change> withLastLabels(List<Change> changes) {
-    List<Change.PutVertex> records =
-        new LastLabels(this::openCommitted, catalog(), snapshot().version()).recordsFor(changes);
-    records.forEach(record -> charge(Footprint.of(record.properties())));
-    return records.isEmpty() ? changes : Stream.concat(changes.stream(), records.stream()).toList();
-  }
-
-  /** What each partition is sent of its changes. */
-  public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
-    var shares = Committer.byPartition(changes, snapshot().partitionCount(), lifeline);
-    if (usedKey != null) {
-      usedKey.addWitnesses(shares.values());
-    }
-    return Origin.addTo(
-        shares,
-        snapshot()
-            .catalog()
-            .withNamesOf(catalog())
-            .withAccountsOf(services.directory().latestCatalog()),
-        caller.author(),
-        inputs.startMillis(),
-        services.loop(),
-        List.of());
+    return finalChanges;
   }
 
   /** What its primaries must check beside its writes. */
@@ -361,7 +315,8 @@ public final class Attempt implements Graph {
     return openUnder(writes, planned, input, guess);
   }
 
-  private Read openCommitted(ReadSpec planned, ReadInput input, Guess guess) {
+  /** Reads the snapshot without its own changes. */
+  Read openCommitted(ReadSpec planned, ReadInput input, Guess guess) {
     return openUnder(new WriteSet(), planned, input, guess);
   }
 

@@ -72,7 +72,7 @@ public final class PendingWrites {
   /** They take the place of any earlier ones, with no gap for a rival. */
   void prepare(Attempt attempt, List<Change> changes) {
     Snapshot snapshot = attempt.snapshot();
-    var shares = attempt.sharesOf(changes);
+    var shares = attempt.finalChanges().sharesOf(changes);
     schemaEdition = directory.schemaEdition();
     commit = committer.prepare(snapshot, shares, attempt.readSet(), take(), lifeline);
     preparedChanges += changes.size();

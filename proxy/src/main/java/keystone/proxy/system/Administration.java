@@ -377,7 +377,7 @@ public final class Administration implements Transactor, AutoCloseable {
               null);
       try {
         T result = work.apply(attempt);
-        List<Change> changes = attempt.withLastLabels(attempt.writes().changes());
+        List<Change> changes = attempt.finalChanges().withLastLabels(attempt.writes().changes());
         if (!changes.isEmpty()) {
           new Fences(
                   attempt.writes(),
@@ -386,7 +386,7 @@ public final class Administration implements Transactor, AutoCloseable {
                   CatalogLock.NO_TICKET,
                   ticket != CatalogLock.NO_TICKET)
               .pass(snapshot.catalog(), loop, directory, lifeline);
-          committer.commit(snapshot, attempt.sharesOf(changes), lifeline);
+          committer.commit(snapshot, attempt.finalChanges().sharesOf(changes), lifeline);
         }
         return result;
       } catch (RetryReason failure) {

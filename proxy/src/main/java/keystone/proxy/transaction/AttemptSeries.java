@@ -276,7 +276,7 @@ final class AttemptSeries {
         idempotencyKey != null
             && (!current.writes().cancelsOut()
                 || (usesKeyForCatalog(current) && !preparesKeyLast(current)));
-    List<Change> changes = current.finalChanges(usesKey ? idempotencyKey : null);
+    List<Change> changes = current.finalChanges().all(usesKey ? idempotencyKey : null);
     if (changes.isEmpty()) {
       return false;
     }
@@ -300,7 +300,7 @@ final class AttemptSeries {
     Attempt alone = new Attempt(graph, client, inputs, snapshot, AttemptMode.READ_WRITE, null);
     attempt = alone;
     key.requireUnused(alone);
-    locks().prepare(alone, alone.finalChanges(key), history.isReplayable());
+    locks().prepare(alone, alone.finalChanges().all(key), history.isReplayable());
     return requireNonNull(locks().pending().claim());
   }
 

@@ -1,0 +1,76 @@
+package keystone.proxy.attempt;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import keystone.model.change.Change;
+import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.commit.Committer;
+import keystone.proxy.feed.Origin;
+import keystone.proxy.records.IdempotencyKey;
+import keystone.proxy.records.LastLabels;
+import keystone.proxy.records.StagedDelete;
+import keystone.query.graph.Footprint;
+import keystone.query.graph.WriteSet;
+import org.jspecify.annotations.Nullable;
+
+/** What an attempt sends to be committed: its writes, with the system's own records. */
+public final class FinalChanges {
+  private final Attempt attempt;
+  private final GraphServices services;
+  private final Caller caller;
+  private @Nullable IdempotencyKey usedKey;
+
+  FinalChanges(Attempt attempt, GraphServices services, Caller caller) {
+    this.attempt = attempt;
+    this.services = services;
+    this.caller = caller;
+  }
+
+  /** Everything that a client's transaction commits. Takes the key that it uses up. */
+  public List<Change> all(@Nullable IdempotencyKey key) {
+    usedKey = key;
+    WriteSet writes = attempt.writes();
+    List<Change> changes = writes.changes();
+    if (changes.isEmpty() && key == null) {
+      return changes;
+    }
+    caller.reviewRights();
+    long sizeBytes = writes.sizeBytes();
+    StagedDelete.cancelFor(changes, attempt);
+    if (key != null) {
+      key.markUsed(attempt, services.directory().latestMillis());
+    }
+    List<Change> all = withLastLabels(writes.sizeBytes() == sizeBytes ? changes : writes.changes());
+    OwnChanges.requireFitForCommit(all, writes, caller.lifeline());
+    return all;
+  }
+
+  /** Adds the records of the labels with which these changes delete vertices (K13). */
+  public List<Change> withLastLabels(List<Change> changes) {
+    List<Change.PutVertex> records =
+        new LastLabels(attempt::openCommitted, attempt.catalog(), attempt.snapshot().version())
+            .recordsFor(changes);
+    records.forEach(record -> attempt.charge(Footprint.of(record.properties())));
+    return records.isEmpty() ? changes : Stream.concat(changes.stream(), records.stream()).toList();
+  }
+
+  /** What each partition is sent of these changes. */
+  public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
+    Snapshot snapshot = attempt.snapshot();
+    var shares = Committer.byPartition(changes, snapshot.partitionCount(), caller.lifeline());
+    if (usedKey != null) {
+      usedKey.addWitnesses(shares.values());
+    }
+    return Origin.addTo(
+        shares,
+        snapshot
+            .catalog()
+            .withNamesOf(attempt.catalog())
+            .withAccountsOf(services.directory().latestCatalog()),
+        caller.author(),
+        attempt.inputs().startMillis(),
+        services.loop(),
+        List.of());
+  }
+}
