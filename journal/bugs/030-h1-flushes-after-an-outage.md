@@ -28,7 +28,11 @@ The cost is that such writes are only on their three nodes for up to a minute lo
 `FlushBacklogTest.aMinutesBacklogIsNotWorkedOffWithinTenSeconds` failed without the fix.
 
 **Not shown.** No run on four cores had a refusal after an outage, also at 2,500 a second with 40% of the graph in memory. The full rate was
-not run, and small merges and deletes are not paced.
+not run, and small merges and deletes are not paced. One pair of runs at `--size 0.5 --rate 1500`, on a busy machine, showed no clear gain: each had four
+seconds over 100 ms after the outage, and the worst p99 was 449 ms before and 369 after.
+
+**A lead.** In the second of those, a node was benched for half a second, 27 s into the outage. Just then 80 requests were refused for segments that were
+not cached, and the p99 stayed near 300 ms until the bucket returned. Benching may hand a partition to a copy that cannot load it. That was not examined.
 
 ## Relatives that did not show
 
