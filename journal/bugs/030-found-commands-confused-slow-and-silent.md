@@ -23,7 +23,12 @@ carried in the last 5 s, and at least four.
 during an upload fails after 30 s, not 2 s. On a fast link, an import needs four round trips to have 64 uploads in flight. That was not timed on
 real processes.
 
-**Limits.** A store that answers reads and lets every upload hang still looks like a slow one. The storm of backups in which none ended for seven
+**Two finds of a later tester (a model).** Without the 120 s, a store that failed only large reads held a backup for 30 s for each queued one, eight
+minutes in all. That was a regression. Queued reads now fail with the first that is tried in vain. And refused connections still used up an upload's
+attempts in 5 s. A command's request now keeps dialling a server that it has reached before. A case of `CommandPatienceTest` and
+`RestartingStoreTest` show these.
+
+**Limits.** A gateway that answers with errors while its store restarts still uses those attempts up. A store that answers reads and lets every upload hang still looks like a slow one. The storm of backups in which none ended for seven
 minutes fits the first row, but it was seen once and its cause was never established.
 
 **Tests.** `CommandPatienceTest`, in simulated time. Four of its cases failed with the watch, the pacing and the change of rule taken out.

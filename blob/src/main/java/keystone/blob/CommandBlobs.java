@@ -34,7 +34,8 @@ public final class CommandBlobs extends ForwardingBlobStore {
   private static BlobStore open(S3Settings settings, BiFunction<BlobStore, Loop, BlobStore> pace) {
     NettyLoop loop = new NettyLoop("blobs");
     return new CommandBlobs(
-        new WatchedStore(pace.apply(S3BlobStore.open(settings, loop), loop), loop), loop);
+        new WatchedStore(pace.apply(S3BlobStore.openAwaitingRestarts(settings, loop), loop), loop),
+        loop);
   }
 
   @Override

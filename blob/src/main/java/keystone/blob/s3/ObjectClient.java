@@ -58,6 +58,8 @@ final class ObjectClient {
   /** A throttled read of the landmark is repeated, so that it uses up no attempt of its call. */
   private static final int MAX_PROOF_REPEATS = 4;
 
+  private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final NettyLoop loop;
   private final URI endpoint;
   private final int port;
@@ -154,13 +156,26 @@ final class ObjectClient {
         write(channel, call);
         return;
       }
+      lookUp();
+    }
+
+    /** For a command, a store that is restarting is one that has yet to answer. */
+    private void unreachable(Throwable cause) {
+      if (current != null && addresses.isAwaited(endpoint) && !loop.eventLoop().isShuttingDown()) {
+        loop.schedule(REDIAL_NANOS, this::lookUp);
+      } else {
+        fail(cause);
+      }
+    }
+
+    private void lookUp() {
       // Looking a name up blocks.
       Thread.startVirtualThread(() -> {
         try {
           List<InetSocketAddress> found = addresses.lookUp(endpoint.getHost(), port);
           loop.execute(() -> connect(found.iterator()));
         } catch (UnknownHostException e) {
-          loop.execute(() -> fail(e));
+          loop.execute(() -> unreachable(e));
         }
       });
     }
@@ -242,8 +257,10 @@ final class ObjectClient {
               opened.close();
               connect(others);
             } else if (!connected.isSuccess()) {
-              fail(connected.cause());
+              opened.close();
+              unreachable(connected.cause());
             } else if (current != null) {
+              addresses.reached(endpoint);
               opened.pipeline().addLast(this);
               write(opened, current);
             }

@@ -99,6 +99,13 @@ public final class S3BlobStore implements BlobStore {
     return new S3BlobStore(settings, loop, false, new StoreAddresses());
   }
 
+  /** The same, but a request keeps dialling a server that has stopped, until its time is up. */
+  public static S3BlobStore openAwaitingRestarts(S3Settings settings, NettyLoop loop) {
+    S3BlobStore store = open(settings, loop);
+    store.addresses.awaitRestarts();
+    return store;
+  }
+
   @Override
   public CompletableFuture<byte[]> get(String name, long offset, int length, Urgency urgency) {
     if (length == 0) {

@@ -2,6 +2,7 @@ package keystone.blob.s3;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Spreads new connections over all the addresses of a store's name, and passes over those that have
@@ -22,6 +25,9 @@ final class StoreAddresses {
   interface Resolver {
     InetAddress[] resolve(String host) throws UnknownHostException;
   }
+
+  private final Set<URI> reached = ConcurrentHashMap.newKeySet();
+  private volatile boolean awaitsRestarts;
 
   StoreAddresses() {
     this(InetAddress::getAllByName);
@@ -43,6 +49,19 @@ final class StoreAddresses {
       all.sort(Comparator.comparing(failedAtNanos::get, Comparator.nullsFirst(Long::compare)));
     }
     return all;
+  }
+
+  void awaitRestarts() {
+    awaitsRestarts = true;
+  }
+
+  void reached(URI endpoint) {
+    reached.add(endpoint);
+  }
+
+  /** One that has never taken a connection is more likely mistyped than restarting. */
+  boolean isAwaited(URI endpoint) {
+    return awaitsRestarts && reached.contains(endpoint);
   }
 
   synchronized void failed(InetSocketAddress address) {

@@ -39,17 +39,22 @@ public final class BlobScheduler implements BlobStore {
     this(store, loop, true);
   }
 
-  private BlobScheduler(BlobStore store, Loop loop, boolean avoidsSilent) {
+  private BlobScheduler(BlobStore store, Loop loop, boolean ofNode) {
     this.store = store;
     this.loop = loop;
     List<Endpoint> endpoints = store.endpoints();
     byEndpoint =
-        endpoints.stream().map(_ -> new Reads(store, new Dispatcher(loop), counts)).toList();
-    silent = new SilentEndpoints(loop, avoidsSilent ? endpoints : List.of());
+        endpoints.stream()
+            .map(_ -> new Reads(store, new Dispatcher(loop), counts, !ofNode))
+            .toList();
+    silent = new SilentEndpoints(loop, ofNode ? endpoints : List.of());
     listings = new Dispatcher(loop);
   }
 
-  /** One whose writes wait for a slow endpoint, for a caller that cannot choose other names. */
+  /**
+   * One whose writes wait for a slow endpoint, for a command, which cannot choose other names. Its
+   * queued reads fail once one has been tried in vain.
+   */
   public static BlobScheduler forFixedNames(BlobStore store, Loop loop) {
     return new BlobScheduler(store, loop, false);
   }

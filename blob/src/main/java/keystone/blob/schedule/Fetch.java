@@ -126,6 +126,10 @@ final class Fetch extends Transfer {
     waiters.forEach(waiter -> waiter.result.completeExceptionally(reason));
   }
 
+  boolean isQueued() {
+    return !started;
+  }
+
   private boolean isHedgeable() {
     return lane.priority.isAwaited() && sizeBytes <= MAX_HEDGED_BYTES;
   }
@@ -207,6 +211,9 @@ final class Fetch extends Transfer {
       splitTruncated(failure);
     } else {
       fail(failure);
+      if (failure.retryable()) {
+        reads.gaveUp(failure);
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 
 /** Every {@link Fetch} that is queued or in flight, by object. For the scheduler's loop. */
@@ -21,12 +22,14 @@ final class Reads {
   Consumer<String> onMissing = _ -> {};
   final Hedging hedging = new Hedging();
   private final Map<String, List<Fetch>> byObject = new LinkedHashMap<>();
+  private final boolean failTogether;
   private boolean checking;
   private boolean failing;
   private long failingSinceNanos;
   private long failedAtNanos;
 
-  Reads(BlobStore store, Dispatcher dispatcher, BlobCounts counts) {
+  Reads(BlobStore store, Dispatcher dispatcher, BlobCounts counts, boolean failTogether) {
+    this.failTogether = failTogether;
     this.store = store;
     this.dispatcher = dispatcher;
     this.counts = counts;
@@ -50,6 +53,17 @@ final class Reads {
     List<Fetch> fetches = byObject.get(fetch.name);
     if (fetches != null && fetches.remove(fetch) && fetches.isEmpty()) {
       byObject.remove(fetch.name);
+    }
+  }
+
+  /** A command has then failed, and its queued reads would each be tried for as long again. */
+  void gaveUp(BlobException reason) {
+    if (failTogether) {
+      for (Fetch fetch :
+          byObject.values().stream().flatMap(List::stream).filter(Fetch::isQueued).toList()) {
+        fetch.lane.remove(fetch);
+        fetch.fail(reason);
+      }
     }
   }
 

@@ -51,8 +51,12 @@ final class MockServer implements AutoCloseable {
   private final HttpServer server;
 
   MockServer() {
+    this(0);
+  }
+
+  MockServer(int port) {
     try {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

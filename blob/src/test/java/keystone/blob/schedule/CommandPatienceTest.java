@@ -17,6 +17,7 @@ import keystone.blob.Endpoint;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
+import keystone.blob.SimulatedLink;
 import keystone.blob.Urgency;
 import keystone.runtime.Loop;
 import keystone.simkit.Simulation;
@@ -64,6 +65,19 @@ final class CommandPatienceTest {
     for (CompletableFuture<?> request : requests) {
       assertThat(request.exceptionNow()).hasMessageContaining("second has not answered for 30 s");
     }
+  }
+
+  @Test
+  void queuedReadsFailWithTheFirstThatIsTriedInVain() {
+    SimulatedLink failing = new SimulatedLink(objects, loop);
+    failing.failure = BlobException.Kind.THROTTLED;
+    BlobStore store = new WatchedStore(BlobScheduler.forFixedNames(failing, loop), loop);
+    List<CompletableFuture<byte[]>> reads =
+        NAMES.stream().map(name -> store.get(name, 0, 2 << 20, Urgency.DURABILITY)).toList();
+
+    simulation.runFor(Duration.ofSeconds(32));
+
+    assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test
