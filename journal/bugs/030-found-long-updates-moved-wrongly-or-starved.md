@@ -28,6 +28,13 @@ The first version of the test found nothing, since a signed-in user's runs took 
 from its proxy's first prepare went blind in the same way, as the variant I5f showed by passing. It now counts from the update's own.
 Its first swaps were between partitions, which the digest did tell apart.
 
+## Fetching late first stored a wrong value
+
+The tester of this fix (a model) had a user run `SET n:Sealed SET n.balance = coalesce(n.balance, 0) + 1`, where that label hides the balance
+from it. A long replay stored 1 for 101: it fetched the balance after its own label, and an ordinary run before. A limited user's rows are now
+fetched as in any run. `MovedUpdateTest.itReadsARowAsAnyRunWouldThoughItsOwnLabelThenHidesThat` failed before that. The price is that for such a
+user, a rival's change of any property of a fetched row counts as a change of what it has read.
+
 ## What no build can do
 
 Let an update compute `x = f(x)`, where `f` takes a time T of over 10 s, beside rivals that keep giving `x` new values. If it read `x` at s and commits

@@ -78,7 +78,7 @@ public final class Entities {
   Entities(Execution execution) {
     this.execution = execution;
     this.memory = execution.reserve();
-    this.parts = execution.graph().mayMove() ? new RowParts(execution, memory) : null;
+    this.parts = execution.fetchesRowsInParts() ? new RowParts(execution, memory) : null;
   }
 
   /** Fetches, in one round, the vertices in these columns that are not yet known. */

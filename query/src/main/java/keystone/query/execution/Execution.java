@@ -78,6 +78,14 @@ public final class Execution implements Environment, AutoCloseable {
     return open(spec, input, guess);
   }
 
+  /**
+   * Whether rows are fetched in {@link RowParts}. Not for a limited user, from whom the statement's
+   * own labels could hide a part that is fetched later.
+   */
+  public boolean fetchesRowsInParts() {
+    return graph.mayMove() && !graph.visibility().hidesAnything();
+  }
+
   /** Runs a task whose tests of existence could well go either way. */
   public void withoutGuessing(Runnable task) {
     Guess before = guess;

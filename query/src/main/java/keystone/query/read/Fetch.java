@@ -34,7 +34,7 @@ final class Fetch {
   Fetch(Execution execution, VertexRead target, VertexColumn vertices) {
     this.execution = execution;
     this.target = target;
-    bringsWholeRows = target.wantsWholeRows() && !execution.graph().mayMove();
+    bringsWholeRows = target.wantsWholeRows() && !execution.fetchesRowsInParts();
     tokens = target.properties().tokens(execution, 0);
     inputOf = new int[vertices.size()];
     distinct = VertexSet.number(vertices, inputOf).vertices();

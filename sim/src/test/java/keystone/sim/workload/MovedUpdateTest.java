@@ -184,6 +184,14 @@ final class MovedUpdateTest {
         .isEqualTo("[[28]]");
   }
 
+  @Test
+  void itReadsARowAsAnyRunWouldThoughItsOwnLabelThenHidesThat() {
+    String hide = "MATCH (a:N {id: 4}) SET a:Hidden SET a.x = coalesce(a.x, 0) + 1 RETURN a.x AS v";
+
+    assertThat(run(1, "ana", collecting(hide) + SLOWLY + STORE, at -> rival("", at)))
+        .isEqualTo("[[5]]");
+  }
+
   static IntStream seeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("keystone.moves", 8));
   }
