@@ -10,6 +10,8 @@
 other, which the draft's command decides (C7). A constraint's build may take hours, and a key's fence would abort an earlier prepare, so for
 those it is prepared last (W9).
 
+A second tester found that this left out a schema command with nothing to do, such as `DROP INDEX IF EXISTS`. That now counts too.
+
 **Cost.** Such a transaction needs its key's partition to take writes. A lone constraint under a key is built tentatively, so its build ends
 with the transaction. Tying the key to the declaration instead would let a build that fails use it up.
 

@@ -57,6 +57,7 @@ final class AttemptSeries {
   private @Nullable Attempt attempt;
   private DirectoryAccess.@Nullable Request nextSnapshot;
   private long version;
+  private boolean hasSchemaCommand;
 
   /** Null until the current statement or commit has failed. */
   private @Nullable RetryPolicy retries;
@@ -112,6 +113,11 @@ final class AttemptSeries {
 
   long memoryBytes() {
     return attempt == null ? 0 : attempt.memoryBytes();
+  }
+
+  /** Even one that finds nothing to do uses up a key, since its repeat might find something. */
+  void noteSchemaCommand() {
+    hasSchemaCommand = true;
   }
 
   void noteVersion(long reached) {
@@ -305,7 +311,8 @@ final class AttemptSeries {
   }
 
   private boolean usesKeyForCatalog(Attempt current) {
-    return idempotencyKey != null && current.changesCatalog() && current.draft().usesUpKey();
+    return idempotencyKey != null
+        && (hasSchemaCommand || (current.changesCatalog() && current.draft().usesUpKey()));
   }
 
   /** The attempt in which a statement has just succeeded. */
@@ -315,7 +322,8 @@ final class AttemptSeries {
 
   /** Whether a commit has anything to do. */
   boolean hasChanges() {
-    return attempt != null && (!attempt.writes().isEmpty() || attempt.changesCatalog());
+    return attempt != null
+        && (!attempt.writes().isEmpty() || attempt.changesCatalog() || usesKeyForCatalog(attempt));
   }
 
   /** Lets go of snapshots, memory and pending writes. It never blocks. */

@@ -64,7 +64,7 @@ final class ProxyBatches implements Batches {
         running = batch;
         lastId = batch.id();
         Summary summary = batch.runAndCommit(new Part(kind, work), Map.of(), _ -> {});
-        committed++;
+        committed += kind == PreparedStatement.Kind.READ ? 0 : 1;
         return summary.counters();
       } finally {
         running = null;

@@ -238,6 +238,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       boolean autoCommit) {
     audit.beginStatement(redactedText);
     allow(statement.kind());
+    if (changedSchema) {
+      attempts.noteSchemaCommand();
+    }
     if (statement.kind() != Kind.READ) {
       attempts.meter.noteWriting();
     }

@@ -363,6 +363,7 @@ final class CatalogCommitTest {
   @ValueSource(
       strings = {
         "CREATE ROLE clerk",
+        "DROP INDEX none IF EXISTS",
         "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'OFF'",
         "CREATE (n) DELETE n WITH 1 AS one " + EXPIRE
       })

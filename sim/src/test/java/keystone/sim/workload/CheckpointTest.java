@@ -98,6 +98,11 @@ final class CheckpointTest {
     assertThat(asOf("c", batches)).isEqualTo("[50, 1275, 1275, 1275]");
     assertThat(inReadMode(batches)).isEqualTo("[50, 100, 100, 100]");
     assertThat(asOf("c", batches)).isEqualTo("[50, 1275, 1275, 1275]");
+    assertThatThrownBy(() ->
+            inReadMode(
+                "UNWIND [1, 0] AS p CALL (p) { RETURN 1 / p AS n } IN TRANSACTIONS OF 1 ROW RETURN n"))
+        .hasMessageContaining("zero")
+        .hasMessageNotContaining("committed");
     for (String write :
         List.of(
             "CALL () { CREATE () } IN TRANSACTIONS",
