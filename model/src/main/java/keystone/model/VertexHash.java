@@ -14,6 +14,13 @@ public final class VertexHash {
     return mix(key + (label + 1L) * GOLDEN);
   }
 
+  /** The key that has this hash under a label. */
+  public static long keyWith(int label, long hash) {
+    long x = (hash ^ hash >>> 31 ^ hash >>> 62) * 0x319642B2D24D8EC3L;
+    x = (x ^ x >>> 27 ^ x >>> 54) * 0x96DE1B173F119089L;
+    return (x ^ x >>> 30 ^ x >>> 60) - (label + 1L) * GOLDEN;
+  }
+
   /** The 64-bit stand-in for a string key. Equal stand-ins do not prove equal keys. */
   public static long ofText(String text) {
     int length = text.length();

@@ -2,6 +2,7 @@ package keystone.proxy.records;
 
 import java.util.List;
 import keystone.model.PropertyMap;
+import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
@@ -28,7 +29,16 @@ record Ending(long version, PropertyMap marks, List<Long> digests) {
 
   /** Where a vertex's endings are, but for those in packs. */
   static VertexId recordOf(VertexId vertex, Catalog catalog) {
-    return VertexId.of(Records.ENDINGS, digestOf(vertex, catalog));
+    return beside(vertex, Records.ENDINGS, digestOf(vertex, catalog));
+  }
+
+  /**
+   * A record in the vertex's partition, so that a rebuild keeps it whenever it keeps the delete.
+   */
+  static VertexId beside(VertexId vertex, int label, long number) {
+    long hash =
+        vertex.hash() >>> Integer.SIZE << Integer.SIZE | Integer.toUnsignedLong((int) number);
+    return VertexId.of(label, VertexHash.keyWith(label, hash));
   }
 
   static List<Ending> allIn(@Nullable PropertyMap record) {

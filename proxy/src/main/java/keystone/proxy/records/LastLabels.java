@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -66,14 +67,15 @@ public record LastLabels(EntryTable.Reader stored, Catalog catalog, long version
   }
 
   private List<Change.PutVertex> apart(Map<VertexId, PropertyMap> last) {
-    Map<VertexId, PropertyMap> byRecord = new LinkedHashMap<>();
-    last.forEach((vertex, marks) -> byRecord.put(Ending.recordOf(vertex, catalog), marks));
+    Map<VertexId, VertexId> byRecord = new LinkedHashMap<>();
+    last.keySet().forEach(vertex -> byRecord.put(Ending.recordOf(vertex, catalog), vertex));
     Map<VertexId, PropertyMap> earlier = FetchedRows.whole(stored, byRecord.keySet());
     List<Change.PutVertex> records = new ArrayList<>();
-    byRecord.forEach((record, marks) -> {
+    byRecord.forEach((record, vertex) -> {
+      PropertyMap marks = Objects.requireNonNull(last.get(vertex));
       List<Ending> endings = new ArrayList<>(Ending.allIn(earlier.get(record)));
       endings.removeIf(ending -> ending.marks().equals(marks));
-      endings.add(new Ending(version, marks, List.of(record.key())));
+      endings.add(new Ending(version, marks, List.of(Ending.digestOf(vertex, catalog))));
       records.add(new Change.PutVertex(record, Ending.rowOf(endings)));
     });
     return records;

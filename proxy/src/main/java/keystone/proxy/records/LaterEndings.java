@@ -13,7 +13,6 @@ import java.util.function.LongConsumer;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.LabelMarks;
 import keystone.query.graph.EntryTable;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public final class LaterEndings {
   private final Catalog catalog;
   private final LongConsumer charge;
 
-  /** The sorted digests of the packs, by their marks. Null until a deleted vertex is met. */
+  /** The sorted digests of the packs, by their marks. Null until they are needed. */
   private @Nullable Map<PropertyMap, LongArrayList> packed;
 
   /**
@@ -42,44 +41,28 @@ public final class LaterEndings {
 
   /** The marks with which these vertices, and later ones with their keys, have been deleted. */
   public Map<VertexId, List<PropertyMap>> marksOf(Collection<VertexId> vertices) {
-    List<VertexId> ended = perhapsEnded(vertices);
+    List<VertexId> asked = List.copyOf(vertices);
     List<VertexId> records =
-        ended.stream().map(vertex -> Ending.recordOf(vertex, catalog)).toList();
+        asked.stream().map(vertex -> Ending.recordOf(vertex, catalog)).toList();
     Map<VertexId, List<PropertyMap>> apart = new HashMap<>();
     forEachLater(
         records,
         (record, ending) ->
             apart.computeIfAbsent(record, _ -> new ArrayList<>()).add(ending.marks()));
     Map<VertexId, List<PropertyMap>> all = new HashMap<>();
-    for (int i = 0; i < ended.size(); i++) {
+    for (int i = 0; i < asked.size(); i++) {
       VertexId record = records.get(i);
+      long digest = Ending.digestOf(asked.get(i), catalog);
       List<PropertyMap> own = new ArrayList<>(apart.getOrDefault(record, List.of()));
       packed()
           .forEach((marks, digests) -> {
-            if (Arrays.binarySearch(digests.elements(), 0, digests.size(), record.key()) >= 0) {
+            if (Arrays.binarySearch(digests.elements(), 0, digests.size(), digest) >= 0) {
               own.add(marks);
             }
           });
-      all.put(ended.get(i), own);
+      all.put(asked.get(i), own);
     }
     return all;
-  }
-
-  /** Leaves out those that are known to have lived on. */
-  private List<VertexId> perhapsEnded(Collection<VertexId> vertices) {
-    int stamp = catalog.properties().token(LabelMarks.CREATION_STAMP);
-    Map<VertexId, PropertyMap> living = FetchedRows.of(today, vertices, stamp);
-    List<VertexId> stamped =
-        living.entrySet().stream()
-            .filter(row -> row.getValue().size() > 0)
-            .map(Map.Entry::getKey)
-            .toList();
-    Map<VertexId, PropertyMap> earlier = FetchedRows.of(then, stamped, stamp);
-    return vertices.stream()
-        .filter(vertex ->
-            !earlier.getOrDefault(vertex, PropertyMap.EMPTY).equals(living.get(vertex))
-                || (stamp == Catalog.UNKNOWN && catalog.key(vertex.label()) != null))
-        .toList();
   }
 
   private Map<PropertyMap, LongArrayList> packed() {

@@ -127,6 +127,14 @@ final class HiddenDataTest {
   }
 
   @Test
+  void aMergeThatIsForbiddenAnywayTellsNothingOfHiddenProperties() {
+    db.root("CREATE (:Customer {n: 1}), (:Customer {n: 2, report: 'filed'})");
+    db.user("ana", READS, "DENY READ {report} ON GRAPH *", "GRANT MERGE {*} ON GRAPH * NODES Note");
+
+    assertThat(merge("ana", "x, c", 1)).startsWith("FORBIDDEN").isEqualTo(merge("ana", "x, c", 2));
+  }
+
+  @Test
   void aMergeTellsOfHiddenEdgesOnlyWhereADeleteWould() {
     db.root("CREATE (:Customer {n: 1}), (:Customer {n: 2})-[:REPORTED]->()");
     String deny = "DENY TRAVERSE ON GRAPH * RELATIONSHIPS REPORTED";

@@ -3,6 +3,7 @@ package keystone.sim.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import keystone.model.VertexId;
@@ -71,6 +72,30 @@ final class LastLabelsTest {
   }
 
   @Test
+  void aVertexWithoutAKeyStaysHiddenWhenItsIdBecomesAKey() {
+    String ids = db.root("CREATE (d:Doc:Open) RETURN split(elementId(d), ':')[2]");
+    db.root(
+        "CALL keystone.checkpoint('old')", "MATCH (d:Doc) SET d:Sealed", "MATCH (d:Doc) DELETE d");
+    String read = "MATCH (d:Doc) RETURN count(d)";
+    assertThat(db.with(Map.of("asOf", "old"), "ana", read)).isEqualTo("[0]");
+
+    db.root(
+        "CREATE CONSTRAINT FOR (d:Doc) REQUIRE d.n IS KEY",
+        "UNWIND " + ids + " AS n CREATE (:Doc:Open {n: n})");
+
+    assertThat(db.with(Map.of("asOf", "old"), "ana", read)).isEqualTo("[0]");
+  }
+
+  @Test
+  void aRecordIsInItsVertexsPartitionHoweverManyThereAre() {
+    List<Long> places = placesOf(db.cluster.catalog().labels().token("File"));
+
+    db.root("MATCH (f:File) DELETE f");
+
+    assertThat(placesOf(Catalog.FIRST_INTERNAL_LABEL + 2)).hasSize(5).hasSameElementsAs(places);
+  }
+
+  @Test
   void aLabelMayComeByAReplacementOrAMerge() {
     db.root(
         FIRST + "DELETE f CREATE (:File:Open:Sealed {n: 1})",
@@ -124,20 +149,24 @@ final class LastLabelsTest {
   }
 
   private int records() {
-    return count(Catalog.FIRST_INTERNAL_LABEL + 2) + count(Catalog.FIRST_INTERNAL_LABEL + 3);
+    return placesOf(Catalog.FIRST_INTERNAL_LABEL + 2).size()
+        + placesOf(Catalog.FIRST_INTERNAL_LABEL + 3).size();
   }
 
-  private int count(int label) {
+  /** The half of each hash that decides its partition. */
+  private List<Long> placesOf(int label) {
     ReadSpec scan = new ReadSpec.Scan(label, List.of(), Limit.NONE, Projection.VERTICES);
     return db.cluster.administer(own ->
         own.read(reader -> {
-          int count = 0;
+          List<Long> places = new ArrayList<>();
           try (Read read = reader.open(scan, ReadInput.NONE)) {
             for (Rows rows = read.next(); rows != null; rows = read.next()) {
-              count += rows.size();
+              for (int row = 0; row < rows.size(); row++) {
+                places.add(rows.vertices().get(row).hash() >>> Integer.SIZE);
+              }
             }
           }
-          return count;
+          return places;
         }));
   }
 }
