@@ -49,7 +49,11 @@ public final class FinalChanges {
   /** Adds the records of the labels with which these changes delete vertices (K13). */
   public List<Change> withLastLabels(List<Change> changes) {
     List<Change.PutVertex> records =
-        new LastLabels(attempt::openCommitted, attempt.catalog(), attempt.snapshot().version())
+        new LastLabels(
+                attempt::openCommitted,
+                attempt.catalog(),
+                attempt.snapshot().version(),
+                attempt.snapshot().partitionCount())
             .recordsFor(changes);
     records.forEach(record -> attempt.charge(Footprint.of(record.properties())));
     return records.isEmpty() ? changes : Stream.concat(changes.stream(), records.stream()).toList();

@@ -24,7 +24,8 @@ import keystone.query.graph.EntryTable;
  * @param stored reads the transaction's snapshot, without its own changes
  * @param version that of the snapshot
  */
-public record LastLabels(EntryTable.Reader stored, Catalog catalog, long version) {
+public record LastLabels(
+    EntryTable.Reader stored, Catalog catalog, long version, int partitionCount) {
   /** A record takes more of a node's room than a delete does, so more vertices share packs. */
   private static final int MOST_APART = 10_000;
 
@@ -82,21 +83,28 @@ public record LastLabels(EntryTable.Reader stored, Catalog catalog, long version
   }
 
   private List<Change.PutVertex> packed(Map<VertexId, PropertyMap> last) {
-    Map<PropertyMap, List<Long>> byMarks = new LinkedHashMap<>();
+    record Kind(int partition, PropertyMap marks) {}
+    Map<Kind, List<VertexId>> byKind = new LinkedHashMap<>();
     last.forEach((vertex, marks) ->
-        byMarks
-            .computeIfAbsent(marks, _ -> new ArrayList<>())
-            .add(Ending.digestOf(vertex, catalog)));
+        byKind
+            .computeIfAbsent(
+                new Kind(vertex.partition(partitionCount), marks), _ -> new ArrayList<>())
+            .add(vertex));
     List<Change.PutVertex> packs = new ArrayList<>();
-    byMarks.forEach((marks, digests) -> {
-      for (List<Long> some :
-          digests.stream().gather(Gatherers.windowFixed(PACK_VERTICES)).toList()) {
-        packs.add(
-            new Change.PutVertex(
-                VertexId.of(Records.PACKED_ENDINGS, some.getFirst() ^ VertexHash.mix(version)),
-                Ending.rowOf(List.of(new Ending(version, marks, some)))));
-      }
-    });
+    byKind.forEach((kind, vertices) ->
+        vertices.stream()
+            .gather(Gatherers.windowFixed(PACK_VERTICES))
+            .forEach(some -> packs.add(packOf(some, kind.marks))));
     return packs;
+  }
+
+  private Change.PutVertex packOf(List<VertexId> vertices, PropertyMap marks) {
+    List<Long> digests = vertices.stream().map(vertex -> Ending.digestOf(vertex, catalog)).toList();
+    return new Change.PutVertex(
+        Ending.beside(
+            vertices.getFirst(),
+            Records.PACKED_ENDINGS,
+            digests.getFirst() ^ VertexHash.mix(version)),
+        Ending.rowOf(List.of(new Ending(version, marks, digests))));
   }
 }
