@@ -14,7 +14,10 @@ Following the headers' links back from the frontier would need no such rule. But
 
 An open transaction from during the rebuild was suspected of the same wrong lookups. In the simulator it gave none.
 
+**A regression.** The command at first took the newest scheduled checkpoint for the rebuild's own. A tester (a model) held its last reply back, and it dropped
+ready checkpoints from after the rebuild. It now drops a ready one only if it saw a later version before its last step, and nothing at level 2.
+
 **Limits.** Dropping is a decision of the directory, and so needs format level 2. Before that the command does it just after its last step, unless it is killed
 there. A checkpoint that 0.3.0 has spoilt stays so until it ends, since nothing records when a rebuild ran.
 
-**Tests.** Five cases of `RebuildHistoryTest` failed before. The broken rules are Q5d and Q3t.
+**Tests.** Six cases of `RebuildHistoryTest` failed before. The broken rules are Q5d and Q3t.

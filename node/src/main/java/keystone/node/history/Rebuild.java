@@ -168,8 +168,9 @@ public final class Rebuild {
                 Optional.ofNullable(Fiber.await(reply).taken()).orElseThrow(Rebuild::changed))
             .toList();
     long manifestVersion = plan.manifests.values().iterator().next().version();
-    for (long version = 0; version < manifestVersion; ) {
-      version = Fiber.await(directory.apply(new HistoryCommand.Pass())).version();
+    long passed = 0;
+    while (passed < manifestVersion) {
+      passed = Fiber.await(directory.apply(new HistoryCommand.Pass())).version();
     }
     HistoryCommand reinstate =
         new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques(), plan.point.version());
@@ -179,10 +180,21 @@ public final class Rebuild {
         .allMatch(taken -> image.placement(taken.partition()).inSync().contains(taken.copy()))) {
       throw changed();
     }
-    // At the first level, the directory leaves these to the command (Q5).
-    long ownVersion = reinstated.scheduled().getLast().version();
-    reinstated.listed().stream()
-        .filter(each -> each.isBetween(plan.point.version(), ownVersion))
+    if (!plan.image.has(Level.SECOND)) {
+      dropSpoilt(reinstated, plan.point.version(), passed);
+    }
+  }
+
+  /**
+   * At the first level, the directory leaves this to the command (Q5). The state may be from long
+   * after the rebuild, so a ready checkpoint goes only if it is known to be from before.
+   *
+   * @param passed a version just before the rebuild's last step
+   */
+  private void dropSpoilt(HistoryState state, long replayed, long passed) {
+    state.listed().stream()
+        .takeWhile(each -> each.version() <= passed || !each.isScheduled())
+        .filter(each -> each.version() > replayed && (each.version() <= passed || !each.isReady()))
         .forEach(each -> log(new HistoryCommand.Drop(each.version(), each.name())));
   }
 
