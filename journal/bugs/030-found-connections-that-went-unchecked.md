@@ -17,7 +17,8 @@ connection. So the read is first repeated up to four times, within 0.6 s.
 
 **Repair (K12).** A misplaced plan or description failed every later backup, since it was listed but could not be read. A backup now first moves
 misplaced objects to their endpoints, at the cost of one more listing if there are several. The first draft would have deleted an object that
-appeared between the listings of two addresses of one store. `BucketBackupTest` has both cases, and each failed without its code. A cluster's own
+appeared between the listings of two addresses of one store. `BucketBackupTest` has both cases, and each failed without its code. A later tester (a model) found that it
+passed over notices of removals, and objects that were on both endpoints. It now moves the first, and deletes the stray copy of the second. A cluster's own
 bucket needs no repair, since an upload counts only once it has been read back (B7).
 
 **Cost.** While a store throttles every read of the marker, new connections carry no change. A restore without `--source-cluster` looks for its

@@ -150,7 +150,7 @@ public final class BucketBackup {
       boolean established = endpoints.check();
       if (established) {
         endpoints.moveMisplaced(object ->
-            BucketLayout.clusterOf(object) != 0
+            (BucketLayout.clusterOf(object) != 0 || HistoryLayout.isRemoval(object))
                 && !Markers.isMarkerOrVote(object)
                 && !hasClaim(BucketLayout.clusterOf(object)));
       }

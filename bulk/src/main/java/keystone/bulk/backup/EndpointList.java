@@ -101,21 +101,26 @@ final class EndpointList implements AutoCloseable {
     }
     List<Set<String>> found = list("");
     for (int position = 0; position < found.size(); position++) {
+      List<String> places =
+          found.get(position).stream().filter(name -> name.startsWith(FOLDER)).toList();
       for (String name : found.get(position)) {
         int home = Endpoint.indexOf(name, found.size());
-        if (!found.get(home).contains(name)
-            && isOfBackups.test(name)
-            && !hasPlace(found.get(position), home)) {
-          move(name, endpoints.get(position).store(), endpoints.get(home).store());
+        if (home == position || hasPlace(places, home) || !isOfBackups.test(name)) {
+          continue;
+        }
+        BlobStore wrong = endpoints.get(position).store();
+        if (found.get(home).contains(name)) {
+          Copies.await(wrong.delete(name));
+        } else {
+          move(name, wrong, endpoints.get(home).store());
         }
       }
     }
   }
 
   /** Two endpoints may be one store, whose listings differ only because time has passed. */
-  private boolean hasPlace(Set<String> listing, int position) {
-    return listing.stream()
-        .anyMatch(name -> name.startsWith(FOLDER) && name.endsWith(place("", position)));
+  private boolean hasPlace(List<String> places, int position) {
+    return places.stream().anyMatch(name -> name.endsWith(place("", position)));
   }
 
   private static void move(String name, BlobStore from, BlobStore to) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,7 @@ import keystone.blob.s3.S3Settings;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
 import keystone.store.history.HistoryLayout;
+import keystone.store.history.Notice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,6 +244,10 @@ final class BucketBackupTest {
         Copies.transfer(right, object, wrong);
         right.delete(object.name()).join();
       }
+      Copies.transfer(wrong, misplaced.getFirst(), right);
+      (Endpoint.indexOf(REMOVAL + 1, 2) == 0 ? wrong : right)
+          .put(REMOVAL + 1, Notice.removal(Set.of(first.name(99))).encode(), Priority.DURABILITY)
+          .join();
       assertThatThrownBy(() -> first.check(both, "monday")).isInstanceOf(RuntimeException.class);
 
       first.holding(20).backUp(both, null, ALL);
