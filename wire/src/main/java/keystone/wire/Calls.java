@@ -22,6 +22,9 @@ public final class Calls<R> {
   private final Loop loop;
   private final Map<Long, Call<R>> open = new HashMap<>();
 
+  /** A repeat would then only put another copy of a large answer on a slow link. */
+  private boolean isArriving;
+
   /** Sends a request. */
   public interface Sender {
     void send(long id, boolean isRepeat);
@@ -47,6 +50,7 @@ public final class Calls<R> {
   }
 
   public void answer(long id, R answer) {
+    isArriving = false;
     Call<R> call = open.remove(id);
     if (call != null) {
       call.result.complete(answer);
@@ -61,15 +65,25 @@ public final class Calls<R> {
     }
   }
 
+  /** More of some large answer has come, behind which the others wait. */
+  public void arriving() {
+    isArriving = true;
+    open.keySet().forEach(this::extend);
+  }
+
   private void repeatLater(long id, String peer, Sender sender) {
     loop.schedule(
         RESEND_NANOS,
         () -> {
           Call<R> call = open.get(id);
           if (call != null && ++call.unanswered < MAX_UNANSWERED) {
-            sender.send(id, true);
+            // An answer that has stopped arriving may be lost.
+            if (!isArriving || call.unanswered > MAX_UNANSWERED / 2) {
+              sender.send(id, true);
+            }
             repeatLater(id, peer, sender);
           } else if (call != null) {
+            isArriving = false;
             open.remove(id);
             call.result.completeExceptionally(
                 new KeystoneException(ErrorCode.UNAVAILABLE, peer + " does not answer"));

@@ -13,6 +13,7 @@ import keystone.wire.Address;
 import keystone.wire.Calls;
 import keystone.wire.Network;
 import keystone.wire.Peer;
+import keystone.wire.Receiver;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
@@ -30,7 +31,7 @@ public final class HistoryClient {
 
   public HistoryClient(Loop loop, Network network, List<Address> members, LongSupplier clusterId) {
     this.calls = new Calls<>(loop);
-    this.link = new LeaderLink(network, members, this::receive);
+    this.link = new LeaderLink(network, members, new Replies());
     this.clusterId = clusterId;
   }
 
@@ -90,10 +91,18 @@ public final class HistoryClient {
         });
   }
 
-  private void receive(Peer from, int tag, ByteReader body) {
-    if (tag == HistoryReply.TAG) {
-      HistoryReply reply = HistoryReply.read(body);
-      calls.answer(reply.id(), reply);
+  private final class Replies implements Receiver {
+    @Override
+    public void receive(Peer from, int tag, ByteReader body) {
+      if (tag == HistoryReply.TAG) {
+        HistoryReply reply = HistoryReply.read(body);
+        calls.answer(reply.id(), reply);
+      }
+    }
+
+    @Override
+    public void arriving(Peer from) {
+      calls.arriving();
     }
   }
 }

@@ -10,6 +10,7 @@ import keystone.bulk.cluster.ClusterSession;
 import keystone.model.io.ByteReader;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.system.Administration;
+import keystone.runtime.Fiber;
 import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
@@ -21,6 +22,7 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.AdminReply;
+import keystone.wire.history.HistoryReply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -45,6 +47,14 @@ final class SlowCatalogTest {
 
     assertThat(level).isEqualTo(observer.image().level());
     assertThat(adminReplies).isLessThan(5);
+  }
+
+  @Test
+  void aRebuildGetsTheImage() {
+    HistoryReply reply =
+        command(session -> session.call(_ -> Fiber.await(session.history().lookWithRouting(0))));
+
+    assertThat(reply).isNotNull();
   }
 
   private <T> T command(Function<ClusterSession, T> work) {
