@@ -162,7 +162,7 @@ final class SlowNodes {
       known.doubted = false;
       tallies.clear();
     }
-    known.history.note(now, !known.isBenched());
+    known.history.note(now, !known.isBenched(), witness.id());
     known.seconded |= known.addLink(witness.id(), now) || own;
     Conduct conduct = known.history.conduct(now);
     if (judge(node, conduct, known.seconded) != Verdict.DOUBT || own) {
@@ -244,6 +244,7 @@ final class SlowNodes {
             NANOSECONDS.toMillis(conduct.lapseNanos()),
             NANOSECONDS.toMillis(conduct.patienceNanos()),
             NANOSECONDS.toMillis(conduct.habitNanos()));
+        lapses.discredit(node.id());
         propose(node, known.cause(now));
       }
     }

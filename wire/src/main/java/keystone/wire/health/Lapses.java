@@ -20,7 +20,18 @@ public final class Lapses {
   /** Bounds the work of a review in a large group. */
   private static final int MOST_SAMPLES = 512;
 
-  private record Lapse(long firstNanos, long lastNanos, boolean typical) {
+  private static final int NO_SOLE_WITNESS = -1;
+
+  private record Lapse(long firstNanos, long lastNanos, boolean typical, int soleWitness) {
+    Lapse until(long nowNanos, int witness) {
+      return new Lapse(
+          firstNanos, nowNanos, typical, witness == soleWitness ? witness : NO_SOLE_WITNESS);
+    }
+
+    Lapse asUntypical() {
+      return new Lapse(firstNanos, lastNanos, false, soleWitness);
+    }
+
     long lengthNanos() {
       return lastNanos - firstNanos;
     }
@@ -41,7 +52,7 @@ public final class Lapses {
 
   /** One peer's lapses. */
   public final class History {
-    private final ArrayDeque<Lapse> ended = new ArrayDeque<>(0);
+    private final List<Lapse> ended = new ArrayList<>(0);
     private long lostNanos;
     private @Nullable Lapse current;
 
@@ -53,16 +64,21 @@ public final class Lapses {
      * @param typical false if it is known to be faulty, so that a new lapse says nothing of others
      */
     public void note(long nowNanos, boolean typical) {
+      note(nowNanos, typical, NO_SOLE_WITNESS);
+    }
+
+    /** The same, from a witness that may yet be {@linkplain Lapses#discredit discredited}. */
+    public void note(long nowNanos, boolean typical, int witness) {
       age(nowNanos);
       current =
           current == null
-              ? new Lapse(nowNanos, nowNanos, typical)
-              : new Lapse(current.firstNanos, nowNanos, current.typical);
+              ? new Lapse(nowNanos, nowNanos, typical, witness)
+              : current.until(nowNanos, witness);
     }
 
     /** Its present lapse is not ending by itself, so its length says nothing of others. */
     public void cutShort() {
-      current = current == null ? null : new Lapse(current.firstNanos, current.lastNanos, false);
+      current = current == null ? null : current.asUntypical();
     }
 
     public boolean isInLapse(long nowNanos) {
@@ -85,6 +101,13 @@ public final class Lapses {
       return nowNanos - lastNanos > STANDING_OUT * meanGapNanos
           ? 0
           : lostNanos - ended.stream().mapToLong(Lapse::lostNanos).max().orElseThrow();
+    }
+
+    private void discredit(int witness) {
+      ended.replaceAll(lapse -> lapse.soleWitness == witness ? lapse.asUntypical() : lapse);
+      if (current != null && current.soleWitness == witness) {
+        cutShort();
+      }
     }
 
     private void age(long nowNanos) {
@@ -128,6 +151,12 @@ public final class Lapses {
 
   public void remove(History peer) {
     peers.remove(peer);
+  }
+
+  /** A witness has proved slow itself, so what only it has seen says nothing of the group. */
+  public void discredit(int witness) {
+    samples.removeIf(lapse -> lapse.soleWitness == witness);
+    peers.forEach(peer -> peer.discredit(witness));
   }
 
   /** Works out what is usual in the group. Call it about ten times a second. */
