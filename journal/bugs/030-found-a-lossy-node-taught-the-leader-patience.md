@@ -10,7 +10,7 @@ have had one, and a young leader took the cluster for noisy (P10e). When the nod
 is then benched 66 ms sooner, and that second's p99 is 17 ms. The test is unchanged.
 
 **Wrong guesses.** Forgetting the node's own earlier lapses, its current one, or those just after its return changed nothing. Printing the
-samples showed that they were other nodes'.
+samples showed that they were other nodes'. The fix at first also forgot what a node had said of its own disk, which `InheritedPatienceTest` caught.
 
 **What stays.** A benched node is let back while it still loses packets, if it has had no lapse for a while.
 

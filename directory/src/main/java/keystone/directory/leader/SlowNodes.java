@@ -162,7 +162,7 @@ final class SlowNodes {
       known.doubted = false;
       tallies.clear();
     }
-    known.history.note(now, !known.isBenched(), witness.id());
+    known.history.note(now, !known.isBenched(), own ? Lapses.NO_SOLE_WITNESS : witness.id());
     known.seconded |= known.addLink(witness.id(), now) || own;
     Conduct conduct = known.history.conduct(now);
     if (judge(node, conduct, known.seconded) != Verdict.DOUBT || own) {

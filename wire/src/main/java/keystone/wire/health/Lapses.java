@@ -20,7 +20,8 @@ public final class Lapses {
   /** Bounds the work of a review in a large group. */
   private static final int MOST_SAMPLES = 512;
 
-  private static final int NO_SOLE_WITNESS = -1;
+  /** For a report that stands whoever is benched, such as a peer's own admission. */
+  public static final int NO_SOLE_WITNESS = -1;
 
   private record Lapse(long firstNanos, long lastNanos, boolean typical, int soleWitness) {
     Lapse until(long nowNanos, int witness) {
