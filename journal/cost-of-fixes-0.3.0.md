@@ -26,6 +26,20 @@ A='bench churn --keystone BUILD/keystone --up=--disk-cache=4g'
 The medians of CPU, 397 and 392 µs, differ by less than the runs do. One run of the new build missed the p99. Its host withheld no CPU, and its
 logs were not kept, so the cause is unknown.
 
+With later fixes, and seed 38261:
+
+| | 74554d49 | fdea5092 |
+|---|---|---|
+| Held | Yes, yes, yes | **No**, yes, yes |
+| CPU for a traversal, µs | 419, 418, 427 | 430, 447, 457 |
+| Traversals' p99, ms | 24.1, 27.6, 25.7 | 35.8, 26.6, 35.1 |
+| Writes' p99, ms | 35.1, 40.4, 37.6 | **50.9**, 38.9, 49.4 |
+| Errors | 0, 0, 0 | 0, 0, 0 |
+| Index builds completed | 13, 13, 13 | 13, 13, 12 |
+| The longest, s | 9.1, 9.1, 8.8 | 8.5, 8.6, 10.0 |
+
+The fixes now cost about 7% of CPU: every new run took more than every old one. Which fix does that was not traced.
+
 ## Twelve nodes
 
 | | 74554d49 | f8662cbf |

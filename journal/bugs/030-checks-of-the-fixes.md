@@ -14,7 +14,14 @@ All testers were models, and none had written the fix that it tested. The fixes 
 | Imports, retentions' commits, path searches, HTTP, stamps, renewals | The tester of imports' and Cypher's fixes | Four finds, two of them regressions. All are fixed, but for a last instant of `import --from`. 21,375 path statements matched brute force |
 | C6's second part, `SHOW TRANSACTIONS`, reordered replays | The tester of the fixes of rights | A new lost update in replays, a wrongly accepted cursor, and a commit that lacked its fix, all mended. Two narrow leaks and a lower limit on relabelling are open |
 | Connections to endpoints, unfinished restores, proxies that restart together, slow updates | The tester of the stores' and restarts' fixes | A new lost update in slow updates, and two gaps in restores. All are fixed, the last two without a test in the project |
-| D4, E3, relays, H1, H6, H11, benching after an election, the width of a constraint's build | Nobody yet | |
+| Long updates under rights, expiry and deletes; the promises as a whole | The third tester of the promises | No loss or wrong answer in 59,228 requests through 197 faults. Two fixes were incomplete, and one still is. An old checker's 31 mismatches for limited users at checkpoints probably follow the new rule, but were not traced |
+| The feed under TLS and cuts, tokens, WebSockets, Spark | The third tester of connectors | Three finds, all from 0.3.0, all fixed. Kafka's connector could not be fetched |
+| Mixed releases, rebuilds, S3 under faults | The third tester of operators' tools | Four finds, all fixed |
+| Commands' patience, shorter retentions, W18, quotes, the current cursor | The tester of commands' fixes | Five finds, two of them regressions. All are fixed, but for two cases of `SHOW TRANSACTIONS` |
+| Keys across a rebuild, last labels | The tester of last labels | Two regressions, both fixed |
+| I5 and I6, keys with changes of the catalog, reading batches, gaps in ids | The tester of replays | A long replay stored a wrong value for a limited user, which was new and is fixed. Two calls still leave their key free |
+| Erasure's deadline, rebuilds beside checkpoints, misplaced objects, dates of history | The tester of history's fixes | Three finds, one a regression, all fixed. Once, all three members exited as its shell ended, which it put down to its harness |
+| D4, E3, relays, H1, H6, H11, benching, the width of a constraint's build | Nobody yet | |
 
 **Changed tests.** Testers read these, and found them as strict or stricter unless noted.
 
@@ -26,7 +33,15 @@ All testers were models, and none had written the fix that it tested. The fixes 
   left `OpenDifferencesTest` because the manual never promised them. Neither is a fix.
 - `CommitOrder` and `SoundFeed` are as strict. One case of `SlowUpdateTest` now requires a long update to fail where it had forbidden that, and is
   stricter for its rivals.
-- Still weaker: the broken rule P7j tries one case less.
+- The broken rule P7j, `RivalImportTest`, `RetentionTest`, `ArchiveProgressTest` and `HiddenDataTest` had each lost a case or eased a bound.
+  Those are back. `Round`, `Nemesis` and `RoundTest` are stricter than in 0.3.0.
+- In `SlowUpdateTest`, an update that had to fail must now commit, and its rivals may wait 3 s in place of 2.
+
+**Runs on later commits.**
+
+- At 06c64a56, 153 of 162 old reproductions exited with 0, and none showed its bug. Five are the outdated ones of E5, and one needs a build of
+  0.1.0. Two could not set up their Java clients, and one's surge was no overload. One that needs `prlimit` was not run.
+- At b266aef9, `verify --planned --feed` took a cluster from 0.3.0 forward, back and forward, and finalized it, with no error.
 
 **Runs on f8662cbf,** once each and all at the same time. The test suite had passed just before.
 

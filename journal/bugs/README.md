@@ -327,3 +327,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [The feed's current cursor went back within a transaction](030-found-the-current-cursor-went-back.md)
 - [Scans together delay short statements past their bound (open)](030-h7-scans-delay-short-statements.md)
 - [Leads of the testers of 0.3.0 that have no entry of their own](030-leads.md)
+- [A lossy node's complaints made the leader slow to bench it again](030-found-a-lossy-node-taught-the-leader-patience.md)
