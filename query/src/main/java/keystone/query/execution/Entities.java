@@ -1,16 +1,12 @@
 package keystone.query.execution;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
@@ -22,41 +18,23 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
 import keystone.model.column.Column;
-import keystone.model.column.VertexColumn;
 import keystone.model.read.Filter;
-import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
-import keystone.model.read.Rows;
 import keystone.model.value.EdgeValue;
-import keystone.query.batch.Batch;
-import keystone.query.graph.Footprint;
-import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The current properties of vertices and edges that the planner could not trace to a read: those
  * inside lists and paths, those being returned whole, and all that a statement has written.
  *
- * <p>A vertex value is only an id, so its row is fetched, a batch at a time, and remembered. An
- * edge value carries its properties as they were read, so only the statement's changes are kept
- * here.
+ * <p>A vertex value is only an id, so its row comes from {@link VertexRows}. An edge value carries
+ * its properties as they were read, so only the statement's changes are kept here.
  */
 public final class Entities {
-  private static final int REMEMBERED_VERTICES = 8 * Batch.ROWS;
-  private static final int REMEMBERED_BYTES = 32 << 20;
-  private static final int ENTRY_BYTES = 96;
-  private static final ReadSpec WHOLE_ROWS =
-      new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
-
   final Replacements replacements = new Replacements();
 
   private final Execution execution;
-  private final Memory.Reservation memory;
-  private final Map<VertexId, PropertyMap> vertexRows = new HashMap<>();
-  // Never forgotten: a new vertex can be read before it is in the write set, which counts its
-  // memory.
-  private final Map<VertexId, PropertyMap> createdRows = new HashMap<>();
+  private final VertexRows rows;
   // Stand-ins for new vertices that have yet to be given their keys.
   private final Set<VertexId> keyless = new HashSet<>();
   // Vertices whose key the statement has removed, and must set again before it ends.
@@ -72,31 +50,14 @@ public final class Entities {
   private final Set<Long> goneEdges = new HashSet<>();
   private boolean keepsStamps;
 
-  /** Null unless rows are fetched in parts. */
-  private final @Nullable RowParts parts;
-
   Entities(Execution execution) {
     this.execution = execution;
-    this.memory = execution.reserve();
-    this.parts = execution.fetchesRowsInParts() ? new RowParts(execution, memory) : null;
+    this.rows = VertexRows.of(execution, deletedVertices);
   }
 
-  /** Fetches, in one round, the vertices in these columns that are not yet known. */
+  /** As {@link #load(List)}, for the vertices in these columns. */
   public void load(Column... columns) {
-    List<VertexId> vertices = new ArrayList<>();
-    for (Column column : columns) {
-      for (int row = 0; row < column.size(); row++) {
-        if (column.value(row) instanceof VertexId vertex) {
-          vertices.add(vertex);
-        }
-      }
-      if (parts != null) {
-        // Each column is likely to be asked for other properties.
-        load(vertices);
-        vertices.clear();
-      }
-    }
-    load(vertices);
+    rows.load(columns);
   }
 
   /**
@@ -104,119 +65,46 @@ public final class Entities {
    * rows are fetched in parts, that waits for their use.
    */
   public void load(List<VertexId> vertices) {
-    if (parts == null) {
-      inBatches(vertices, this::fetch);
-    } else {
-      inBatches(
-          vertices,
-          some -> {
-            // Whether a write is blind does not depend on how its rows are fetched.
-            execution.graph().writes().noteRead(WHOLE_ROWS, columnOf(some));
-            parts.expect(some);
-          });
-    }
-  }
-
-  /** Makes room for those that are not yet known, and hands them over. */
-  private void inBatches(List<VertexId> vertices, Consumer<List<VertexId>> taker) {
-    if (missingAmong(vertices).isEmpty()) {
-      return;
-    }
-    makeRoom();
-    List<VertexId> missing = List.copyOf(new LinkedHashSet<>(missingAmong(vertices)));
-    for (int from = 0; from < missing.size(); from += Batch.ROWS) {
-      taker.accept(missing.subList(from, Math.min(missing.size(), from + Batch.ROWS)));
-    }
-  }
-
-  private void fetch(List<VertexId> vertices) {
-    try (Read read = execution.open(WHOLE_ROWS, ReadInput.of(columnOf(vertices)))) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        for (int group = 0; group < rows.groupCount(); group++) {
-          remember(vertices.get(rows.input(group)), rows.wholeRows().get(group));
-        }
-      }
-    }
-  }
-
-  static VertexColumn columnOf(List<VertexId> vertices) {
-    return VertexColumn.of(vertices.toArray(VertexId[]::new));
+    rows.load(vertices);
   }
 
   /** As {@link #load}, for vertices that may no longer exist. */
   void loadOrMarkDeleted(List<VertexId> vertices) {
     // What is known already may be forgotten to make room, and is not missing for that.
-    List<VertexId> missing = missingAmong(vertices);
-    inBatches(missing, this::fetch);
-    missing.stream().filter(this::isMissing).forEach(this::markGone);
-  }
-
-  private List<VertexId> missingAmong(List<VertexId> vertices) {
-    List<VertexId> missing = new ArrayList<>();
-    for (VertexId vertex : vertices) {
-      if (isMissing(vertex)) {
-        missing.add(vertex);
-      }
-    }
-    return missing;
-  }
-
-  private boolean isMissing(VertexId vertex) {
-    return known(vertex) == null && !isDeleted(vertex);
-  }
-
-  private @Nullable PropertyMap known(VertexId vertex) {
-    PropertyMap created = createdRows.get(vertex);
-    return created != null ? created : vertexRows.get(vertex);
+    List<VertexId> missing = rows.missingAmong(vertices);
+    rows.loadWhole(missing);
+    missing.stream().filter(rows::isMissing).forEach(this::markGone);
   }
 
   /**
    * Forgets the rows that were read if there are many. Called before a batch of them is remembered.
    */
   public void makeRoom() {
-    if (vertexRows.size() > REMEMBERED_VERTICES || memory.bytes() > REMEMBERED_BYTES) {
-      vertexRows.clear();
-      if (parts != null) {
-        parts.clear();
-      }
-      memory.release();
-    }
+    rows.makeRoom();
   }
 
   /** Notes a vertex's current row. */
   public void remember(VertexId vertex, PropertyMap row) {
-    if (vertexRows.put(vertex, row) == null) {
-      memory.grow(ENTRY_BYTES + Footprint.of(row));
-    }
+    rows.remember(vertex, row);
   }
 
   /** A vertex's stored properties, which leave out its key. Fetches them if need be. */
   public PropertyMap row(VertexId vertex) {
-    if (isMissing(vertex)) {
-      inBatches(parts == null ? List.of(vertex) : parts.batchOf(vertex), this::fetch);
-    }
-    PropertyMap row = known(vertex);
-    if (row == null && !goneVertices.contains(vertex)) {
-      throw deleted("node");
-    }
-    return row == null ? PropertyMap.EMPTY : row;
+    return readable(vertex, rows.whole(vertex));
   }
 
   /**
    * For a caller that looks only at these properties, in ascending order. Others may be left out.
    */
   PropertyMap partOfRow(VertexId vertex, Supplier<IntStream> properties) {
-    return rowOr(vertex, some -> some.with(vertex, properties.get().toArray()));
+    return readable(vertex, rows.with(vertex, properties));
   }
 
-  /** The vertex's row, or just a part of it if rows are fetched so. */
-  private PropertyMap rowOr(VertexId vertex, Function<RowParts, @Nullable PropertyMap> part) {
-    if (parts == null || !isMissing(vertex)) {
-      return row(vertex);
+  private PropertyMap readable(VertexId vertex, @Nullable PropertyMap row) {
+    if (row == null && !goneVertices.contains(vertex)) {
+      throw deleted("node");
     }
-    load(List.of(vertex));
-    PropertyMap found = part.apply(parts);
-    return found == null ? row(vertex) : found;
+    return row == null ? PropertyMap.EMPTY : row;
   }
 
   public PropertyMap row(EdgeValue edge) {
@@ -275,7 +163,7 @@ public final class Entities {
 
   /** Whether this statement has created it. */
   boolean isNew(VertexId vertex) {
-    return createdRows.containsKey(vertex);
+    return rows.isNew(vertex);
   }
 
   public boolean hasKeyless() {
@@ -332,7 +220,7 @@ public final class Entities {
   public @Nullable Object property(VertexId vertex, int property) {
     return isKey(vertex, property) && !isDeleted(vertex)
         ? vertex.keyValue()
-        : rowOr(vertex, some -> some.with(vertex, property)).get(property);
+        : readable(vertex, rows.with(vertex, property)).get(property);
   }
 
   /** A vertex's labels. Fetches its row if need be. */
@@ -340,7 +228,7 @@ public final class Entities {
     return goneVertices.contains(vertex)
         ? List.of()
         : LabelMarks.labelsOf(
-            vertex.label(), rowOr(vertex, some -> some.withMarks(vertex)), execution.catalog());
+            vertex.label(), readable(vertex, rows.withMarks(vertex)), execution.catalog());
   }
 
   /** All of a vertex's properties by name, its key among them. */
@@ -408,7 +296,7 @@ public final class Entities {
         stampsOfDeleted.put(standIn, stamp);
       }
     }
-    createdRows.put(vertex, row);
+    rows.created(vertex, row);
   }
 
   /** What stands for a vertex that was deleted before the transaction. */
@@ -443,7 +331,7 @@ public final class Entities {
       // This transaction's own vertices share a stamp, and no other has seen them.
       stampsOfDeleted.put(
           vertex,
-          createdRows.containsKey(vertex)
+          rows.isNew(vertex)
               ? execution.graph().newId()
               : CreationStamps.stampIn(row(vertex), execution.catalog()));
     }
@@ -465,7 +353,7 @@ public final class Entities {
 
   void keyGiven(VertexId standIn, VertexId vertex) {
     keyless.remove(standIn);
-    createdRows.remove(standIn);
+    rows.forgetCreated(standIn);
     replacements.keyGiven(standIn, vertex);
   }
 
@@ -474,11 +362,7 @@ public final class Entities {
   }
 
   void patched(VertexId vertex, PropertyMap patch) {
-    vertexRows.computeIfPresent(vertex, (_, row) -> row.patched(patch));
-    createdRows.computeIfPresent(vertex, (_, row) -> row.patched(patch));
-    if (parts != null) {
-      parts.patched(vertex, patch);
-    }
+    rows.patched(vertex, patch);
   }
 
   void changed(EdgeValue edge, PropertyMap row) {
@@ -486,8 +370,7 @@ public final class Entities {
   }
 
   boolean markDeleted(VertexId vertex) {
-    vertexRows.remove(vertex);
-    createdRows.remove(vertex);
+    rows.remove(vertex);
     keyRemoved.remove(vertex);
     return deletedVertices.add(vertex);
   }
