@@ -15,6 +15,7 @@ import keystone.model.PropertyMap;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.read.ReadInput;
@@ -196,6 +197,17 @@ public final class Clearance {
 
   public Visibility visibility(Catalog catalog) {
     return principal().readsAll ? Visibility.ALL : principal().graph(catalog);
+  }
+
+  /** Whether a rival could change what the user may see or write of a vertex, by relabelling it. */
+  public boolean testsLabelWithoutKey(Catalog catalog) {
+    Principal user = principal();
+    return (!user.readsAll && anyLacksKey(user.labelsDecidingReads, catalog))
+        || (!user.writesAll && anyLacksKey(user.labelsDecidingWrites, catalog));
+  }
+
+  private static boolean anyLacksKey(Set<String> labels, Catalog catalog) {
+    return !labels.stream().allMatch(label -> LabelMarks.hasKey(label, catalog));
   }
 
   /** Starts a read of the part of a graph that the user may see. */

@@ -17,11 +17,13 @@ final class Principal {
   final boolean writesAll;
   final boolean writesSome;
   final Set<String> labelsDecidingWrites;
+  final Set<String> labelsDecidingReads;
   private @Nullable VisibleGraph graph;
 
   Principal(Rights rights) {
     this.rights = rights;
     labelsDecidingWrites = rights.decidingLabels(List.of(Action.SET_PROPERTY, Action.DELETE));
+    labelsDecidingReads = rights.decidingLabels(Rights.READS);
     hasAccess = rights.allows(Action.ACCESS);
     readsAll = rights.elements().allMatch(element -> rights.allowsAll(Rights.READS, element));
     writesAll = rights.elements().allMatch(element -> rights.allowsAll(Rights.WRITES, element));

@@ -31,6 +31,10 @@ public final class FinalChanges {
   public List<Change> all(@Nullable IdempotencyKey key) {
     usedKey = key;
     WriteSet writes = attempt.writes();
+    if (caller.clearance().testsLabelWithoutKey(attempt.catalog())) {
+      writes.noteCatalogRead();
+    }
+
     List<Change> changes = writes.changes();
     if (changes.isEmpty() && key == null) {
       return changes;

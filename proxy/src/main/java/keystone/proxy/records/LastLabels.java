@@ -2,6 +2,7 @@ package keystone.proxy.records;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,13 +48,20 @@ public record LastLabels(
         marks.stream().map(LabelMarks.Mark::carrier).collect(Collectors.toSet());
     List<VertexId> deleted = new ArrayList<>();
     Map<VertexId, PropertyMap> patches = new HashMap<>();
+    Set<VertexId> remaining = new HashSet<>();
     for (Change change : changes) {
       if (change instanceof Change.DeleteVertex && carriers.contains(change.vertex().label())) {
         deleted.add(change.vertex());
+        remaining.remove(change.vertex());
       } else if (change instanceof Change.PatchVertex patch) {
         patches.put(patch.vertex(), patch.patch());
+      } else if (change instanceof Change.PutVertex) {
+        remaining.add(change.vertex());
       }
     }
+
+    // The feed gives a key that is created again as an update, so a copy must hold the stored one.
+    remaining.forEach(patches::remove);
     Set<Integer> labels = deleted.stream().map(VertexId::label).collect(Collectors.toSet());
     int[] tokens =
         marks.stream()
