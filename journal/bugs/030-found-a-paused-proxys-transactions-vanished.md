@@ -21,9 +21,17 @@ The absence counts from when the last answered tick was *sent*. A reply can wait
 At first a returning proxy ended only transactions that were 20 s old, to spare those that arrive as it wakes. A tester of the fix (a model) began one 12 s into a cut
 of 25 s, which was left out and then committed. It now ends them all.
 
-**Cost.** After a proxy's crash, both commands fail for 20 s unless it restarts at its address. A statement in batches no longer outlives such a pause, and a request that arrives just as it ends may fail as retryable.
+The same tester showed two more ways to be left out. The directory logs neither why nor when a session ended, and formats were closed.
 
-**Limits.** A proxy is left out at once if it was shutting down, or if the one that is asked started after it was given up: the directory logs neither why
-nor when a session ended. A proxy of 0.3.0 ends nothing on its return.
+| The proxy | Now | Option that lost |
+|---|---|---|
+| Was shutting down | It ends its transactions whenever it loses its session, so the others are right not to miss it | Missing it too would fail both commands for 20 s after every clean stop |
+| Was given up before the asked one started, or came and went during that one's own pause | The asked one counts every proxy that is gone as missing, for 20 s from its own new session | The returning one could end its transactions if a session had opened meanwhile. But after a stall of a whole machine every proxy opens one, so writes would fail that now only wait |
 
-**Tests.** Four cases of `ActivityTest`, with the broken rules W18a and W18b.
+**Cost.** After a proxy's crash, both commands fail for 20 s unless it restarts at its address. They also fail for a proxy's first 20 s while the directory
+remembers an address without a proxy. A statement in batches no longer outlives such a pause, and a request that arrives just as it ends may fail as
+retryable. So do the transactions of a proxy that stands still for 1.5 s while it shuts down.
+
+**Limit.** A proxy of 0.3.0 ends nothing on its return.
+
+**Tests.** Eight cases of `ActivityTest`, with the broken rules W18a to W18d.

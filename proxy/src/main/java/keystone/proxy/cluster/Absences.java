@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import keystone.directory.client.ReadVersion;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -13,20 +15,25 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.wire.Address;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a proxy that the directory has given up still has transactions (W18). Nobody can tell a
  * pause from a death, so both sides go by one limit: the others count it as missing for that long,
- * and it ends its transactions if it comes back any later.
+ * and it ends its transactions if it comes back any later. For one that is leaving, the limit is 0.
  */
 public final class Absences {
   public static final long LIMIT_NANOS = Lifeline.PATIENCE_NANOS;
 
+  private final BooleanSupplier isLeaving;
   private final Runnable onLateReturn;
   private final Map<Address, Long> missedAtNanos = new LinkedHashMap<>();
   private List<KnownProxy> known = List.of();
   private long session;
   private long liveAtNanos;
+
+  /** Set while one of those that are gone may have been given up lately, and unseen. */
+  private @Nullable Long unsureSinceNanos;
 
   /** The other proxies. The missing ones may yet come back with their transactions. */
   public record Census(List<KnownProxy> present, List<Address> missing) {
@@ -40,7 +47,8 @@ public final class Absences {
     }
   }
 
-  Absences(Runnable onLateReturn) {
+  Absences(BooleanSupplier isLeaving, Runnable onLateReturn) {
+    this.isLeaving = isLeaving;
     this.onLateReturn = onLateReturn;
   }
 
@@ -51,14 +59,21 @@ public final class Absences {
         known.stream()
             .filter(proxy -> proxy.standing() != Standing.GONE && proxy.session() != session)
             .toList(),
-        List.copyOf(missedAtNanos.keySet()));
+        Stream.concat(
+                missedAtNanos.keySet().stream(),
+                unsureSinceNanos == null ? Stream.empty() : gone().stream())
+            .toList());
   }
 
   /** Takes each version on the session's loop, with the time at which it was asked for. */
   synchronized void follow(ReadVersion version, long askedAtNanos, long nowNanos) {
     if (version.session() != session) {
-      if (session != 0 && nowNanos - liveAtNanos >= LIMIT_NANOS) {
+      if (session != 0 && (isLeaving.getAsBoolean() || nowNanos - liveAtNanos >= LIMIT_NANOS)) {
         onLateReturn.run();
+      }
+      // Ids are handed out in turn, so a gap is a session that may have come and gone.
+      if (version.session() > lastKnownSession() + 1) {
+        unsureSinceNanos = nowNanos;
       }
       session = version.session();
       liveAtNanos = askedAtNanos;
@@ -67,6 +82,18 @@ public final class Absences {
     if (!version.image().knownProxies().equals(known)) {
       compare(version.image().knownProxies(), nowNanos);
     }
+    if (unsureSinceNanos != null && gone().isEmpty()) {
+      unsureSinceNanos = null;
+    }
+  }
+
+  private long lastKnownSession() {
+    return known.stream().mapToLong(KnownProxy::session).reduce(session, Math::max);
+  }
+
+  /** The directory names only a few of them, but some as long as there are any. */
+  private List<Address> gone() {
+    return KnownProxy.addresses(known, Standing.GONE);
   }
 
   private void compare(List<KnownProxy> next, long nowNanos) {
@@ -84,5 +111,8 @@ public final class Absences {
 
   private void forgetOld(long nowNanos) {
     missedAtNanos.values().removeIf(sinceNanos -> nowNanos - sinceNanos >= LIMIT_NANOS);
+    if (unsureSinceNanos != null && nowNanos - unsureSinceNanos >= LIMIT_NANOS) {
+      unsureSinceNanos = null;
+    }
   }
 }

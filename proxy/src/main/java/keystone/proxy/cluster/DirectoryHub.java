@@ -36,6 +36,7 @@ public final class DirectoryHub {
   private List<Long> sentPins = List.of();
   private volatile Numbering numbering = new Numbering(0, new AtomicLong(FIRST_SEQUENCE));
   private volatile Routing routing = Routing.EMPTY;
+  private volatile boolean leaving;
 
   /** The sequence numbers of one session's transactions. */
   private record Numbering(long session, AtomicLong sequences) {}
@@ -98,6 +99,15 @@ public final class DirectoryHub {
   public boolean hasHadPeers() {
     return routing.image().knownProxies().stream()
         .anyMatch(proxy -> !proxy.address().equals(boltAddress));
+  }
+
+  /** Comes before it withdraws, after which nobody misses it (W18). Any thread may call. */
+  public void noteLeaving() {
+    leaving = true;
+  }
+
+  boolean isLeaving() {
+    return leaving;
   }
 
   /** Ends the session, so that the cluster need not wait for it to expire. Call it at home. */

@@ -16,7 +16,7 @@ public record OtherProxies(DirectoryHub hub) {
 
   /** Call it once, at home or before that has work. */
   public Absences watchAbsences(Runnable onLateReturn) {
-    Absences absences = new Absences(onLateReturn);
+    Absences absences = new Absences(hub::isLeaving, onLateReturn);
     hub.session()
         .tellOfVersions((version, askedAtNanos) ->
             absences.follow(version, askedAtNanos, hub.home().nowNanos()));

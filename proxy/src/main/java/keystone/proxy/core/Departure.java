@@ -94,6 +94,7 @@ final class Departure {
     long startNanos = member.loop.nowNanos();
     awaitSuccessor(member, hasClients);
     CompletableFuture<Boolean> withdrawn = new CompletableFuture<>();
+    hub.noteLeaving();
     member.proxies.directory().submit(new SessionCommand.Withdraw(), _ -> withdrawn.complete(true));
     // A driver may hold a table that names this proxy, and have no connection to it yet.
     BooleanSupplier unneeded =

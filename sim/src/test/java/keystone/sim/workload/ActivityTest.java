@@ -2,7 +2,6 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.time.Duration;
 import java.util.Map;
@@ -10,7 +9,6 @@ import keystone.proxy.transaction.TransactionOptions;
 import keystone.sim.cluster.Machine;
 import keystone.wire.directory.ProxyMail;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Proxy 0 is asked about what runs on proxy 1. */
@@ -19,6 +17,9 @@ final class ActivityTest {
       "SHOW TRANSACTIONS YIELD username WHERE username = 'ana' RETURN count(*)";
 
   private final CalmCluster cluster = new CalmCluster(2);
+
+  /** The process of proxy 0, in the order in which they started. */
+  private int asker;
 
   @BeforeEach
   void createUsers() {
@@ -112,21 +113,61 @@ final class ActivityTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void butOneThatPausesOnItsWayOutIs() {
+  void soOneThatIsGivenUpOnItsWayOutEndsItsTransactions() {
     OpenTransaction open = new OpenTransaction(cluster, 1, cluster.identityOf("ana"));
     open.run("CREATE (:Note)");
     Machine proxy = cluster.cluster.proxies().getLast();
     proxy.stop();
     cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[1]");
     proxy.pause();
     cluster.simulation.runFor(Duration.ofSeconds(4));
-    String shown = as("root", COUNT_ANAS);
-    proxy.resume();
 
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+    proxy.resume();
+    assertThat(open.commit()).startsWith("UNAVAILABLE").contains("out of touch");
+    assertThat(as("root", "MATCH (n:Note) RETURN count(n)")).isEqualTo("[0]");
+  }
+
+  @Test
+  void aProxyThatStartsDuringAPauseCountsFromItsStart() {
+    OpenTransaction open = pauseProxyOfOpenTransaction(Duration.ofSeconds(4));
+    restartAsker();
+
+    assertThat(as("root", COUNT_ANAS)).startsWith("UNAVAILABLE").contains("proxy-1");
+    assertThat(as("root", "TERMINATE TRANSACTION 'any'")).startsWith("UNAVAILABLE");
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+    cluster.cluster.proxies().getLast().resume();
+    assertThat(open.commit()).contains("out of touch");
+  }
+
+  @Test
+  void orUntilThePausedOneIsBack() {
+    OpenTransaction open = pauseProxyOfOpenTransaction(Duration.ofSeconds(4));
+    restartAsker();
+    cluster.cluster.proxies().getLast().resume();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[1]");
     assertThat(open.commit()).isEqualTo("ok");
-    assumeFalse(shown.equals("[0]"), "Known issue: the log does not say why a session ended");
-    assertThat(shown).startsWith("UNAVAILABLE");
+  }
+
+  @Test
+  void soDoesOneThatWasAwayWhileTheOtherCameAndWent() {
+    Machine other = cluster.cluster.proxies().getLast();
+    other.kill();
+    cluster.simulation.runFor(Duration.ofSeconds(25));
+    stallAsker(() -> {});
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+
+    stallAsker(() -> {
+      other.start();
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+      other.pause();
+    });
+
+    assertThat(as("root", COUNT_ANAS)).startsWith("UNAVAILABLE").contains("proxy-1");
   }
 
   @Test
@@ -157,7 +198,21 @@ final class ActivityTest {
     return open;
   }
 
+  private void restartAsker() {
+    cluster.killProxy(0);
+    cluster.cluster.proxies().getFirst().start();
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    asker = 2;
+  }
+
+  private void stallAsker(Runnable meanwhile) {
+    cluster.cluster.proxies().getFirst().pause();
+    meanwhile.run();
+    cluster.simulation.runFor(Duration.ofSeconds(4));
+    cluster.cluster.proxies().getFirst().resume();
+  }
+
   private String as(String user, String statement) {
-    return cluster.outcome(0, cluster.identityOf(user), statement);
+    return cluster.outcome(asker, cluster.identityOf(user), statement);
   }
 }
