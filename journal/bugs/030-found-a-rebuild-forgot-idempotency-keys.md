@@ -21,10 +21,16 @@ changes, and nodes of 0.3.0 take it.
 **A wrong guess.** The record's own partition seemed to need no witness. But an edge can be mended from there, and outlive a second loss that takes
 that partition. The test of two losses found one duplicate in 400.
 
-**Limits.** A transaction that is kept in part stays so, since its repeat is refused. Transactions that a proxy of 0.3.0 made have no witness, and
-nothing that is left names their keys.
+**Limit.** A transaction that is kept in part stays so, since its repeat is refused.
+
+**Open.** Neither case can be mended from what is stored.
+
+- Transactions that a proxy of 0.3.0 made have no witness, and nothing that is left names their keys. Their repeat applies again.
+- A key in a kept partition stays even if all of its transaction's writes went back, so the repeat is told "already applied". The rebuild could
+  delete each late key that has no witness. But a share does not name the other participants, so such a key looks like that of a command, or of
+  0.3.0's write to a kept partition, and those would then apply twice.
 
 **Cost.** A keyed transaction sends and logs its key once more for each partition that it writes, and each keeps a hold in memory until its next flush.
 It was not timed.
 
-**Tests.** Three cases of `RebuildTest`, with the broken rules Q6a and Q6b.
+**Tests.** Three cases of `RebuildTest`, with the broken rules Q6a and Q6b. Two more are known issues.
