@@ -61,6 +61,11 @@ record DynamicNamesStatement(
   }
 
   @Override
+  public boolean isCommand() {
+    return shape.isCommand();
+  }
+
+  @Override
   public boolean runsInBatches() {
     return shape.runsInBatches();
   }

@@ -41,6 +41,14 @@ public interface PreparedStatement {
   List<String> columns();
 
   /**
+   * Whether it may change anything that is no vertex or edge, such as the schema, a user or a
+   * checkpoint. It may write to the graph as well.
+   */
+  default boolean isCommand() {
+    return kind() == Kind.SCHEMA;
+  }
+
+  /**
    * The names of the procedures that it calls, if they all change users or the like, and it writes
    * nothing else. Otherwise none.
    */

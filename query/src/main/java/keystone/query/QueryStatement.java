@@ -80,6 +80,11 @@ final class QueryStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean isCommand() {
+    return statement.mode() != Mode.EXPLAIN && purpose.isCommand();
+  }
+
+  @Override
   public Set<String> onlySystemChanges() {
     return kind() == Kind.ADMINISTRATIVE ? purpose.onlySystemChanges() : Set.of();
   }

@@ -31,6 +31,7 @@ import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
@@ -72,6 +73,7 @@ public final class Attempt implements Graph {
   private long statementMillis;
   private long chargedWriteBytes;
   private boolean hasRead;
+  private boolean isKeyed;
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable FinalChanges finalChanges;
@@ -181,6 +183,18 @@ public final class Attempt implements Graph {
     return mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes)
         ? deletes.vertices()
         : Set.of();
+  }
+
+  /** Comes before its statements. Every attempt looks anew, so this leaves it untouched. */
+  public void requireUnused(IdempotencyKey key) {
+    key.requireUnused(this);
+    hasRead = false;
+    isKeyed = true;
+  }
+
+  /** Whether it has an idempotency key that may have been used up before that version. */
+  public boolean mayBeRepeatBy(long version) {
+    return isKeyed && snapshot().version() < version;
   }
 
   /**

@@ -134,14 +134,6 @@ public final class CatalogDraft {
                     || change instanceof SessionCommand.DropKey);
   }
 
-  /** Whether it uses up an idempotency key, as any change does but those of users and teams. */
-  public boolean usesUpKey() {
-    return !changes.stream()
-        .allMatch(change ->
-            change instanceof SessionCommand.ReplaceUser
-                || change instanceof SessionCommand.ReplaceTeam);
-  }
-
   public List<SessionCommand> changes() {
     return changes;
   }

@@ -12,6 +12,7 @@ import keystone.model.KeystoneException;
 import keystone.model.access.Action;
 import keystone.proxy.access.Audit;
 import keystone.proxy.cluster.CheckpointSnapshots;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.retry.WaitEnded;
 import keystone.query.graph.Checkpoints;
 import keystone.wire.history.Checkpoint;
@@ -58,6 +59,11 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
           if (checkpoint.isScheduled()) {
             throw refusal(
                 "Restores need the scheduled checkpoints. They end by themselves, or with 'keystone admin erase'");
+          }
+          if (client.attempt().mayBeRepeatBy(checkpoint.version())) {
+            // The commit would find that out too late, since the drop stays (W9).
+            throw new StaleSnapshot(
+                ErrorCode.CONFLICT, "The checkpoint is newer than the transaction");
           }
           change(
               new HistoryCommand.Drop(checkpoint.version(), name),

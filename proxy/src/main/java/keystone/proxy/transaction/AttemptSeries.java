@@ -57,7 +57,7 @@ final class AttemptSeries {
   private @Nullable Attempt attempt;
   private DirectoryAccess.@Nullable Request nextSnapshot;
   private long version;
-  private boolean hasSchemaCommand;
+  private boolean hasCommand;
 
   /** Null until the current statement or commit has failed. */
   private @Nullable RetryPolicy retries;
@@ -116,8 +116,8 @@ final class AttemptSeries {
   }
 
   /** Even one that finds nothing to do uses up a key, since its repeat might find something. */
-  void noteSchemaCommand() {
-    hasSchemaCommand = true;
+  void noteCommand() {
+    hasCommand = true;
   }
 
   void noteVersion(long reached) {
@@ -281,7 +281,7 @@ final class AttemptSeries {
     boolean usesKey =
         idempotencyKey != null
             && (!current.writes().cancelsOut()
-                || (usesKeyForCatalog(current) && !preparesKeyLast(current)));
+                || (usesKeyForCommand() && !preparesKeyLast(current)));
     List<Change> changes = current.finalChanges().all(usesKey ? idempotencyKey : null);
     if (changes.isEmpty()) {
       return false;
@@ -295,7 +295,7 @@ final class AttemptSeries {
 
   /** A prepare would not outlast a constraint's build, or its fence (W9). */
   boolean preparesKeyLast(Attempt current) {
-    return usesKeyForCatalog(current) && current.draft().changesConstraints();
+    return usesKeyForCommand() && current.draft().changesConstraints();
   }
 
   /** Prepares the key's record alone, in an attempt that takes the current one's place. */
@@ -310,9 +310,8 @@ final class AttemptSeries {
     return requireNonNull(locks().pending().claim());
   }
 
-  private boolean usesKeyForCatalog(Attempt current) {
-    return idempotencyKey != null
-        && (hasSchemaCommand || (current.changesCatalog() && current.draft().usesUpKey()));
+  private boolean usesKeyForCommand() {
+    return idempotencyKey != null && hasCommand;
   }
 
   /** The attempt in which a statement has just succeeded. */
@@ -323,7 +322,7 @@ final class AttemptSeries {
   /** Whether a commit has anything to do. */
   boolean hasChanges() {
     return attempt != null
-        && (!attempt.writes().isEmpty() || attempt.changesCatalog() || usesKeyForCatalog(attempt));
+        && (!attempt.writes().isEmpty() || attempt.changesCatalog() || usesKeyForCommand());
   }
 
   /** Lets go of snapshots, memory and pending writes. It never blocks. */
@@ -392,7 +391,7 @@ final class AttemptSeries {
     }
     if (idempotencyKey != null) {
       client.clearance().admit(PreparedStatement.Kind.WRITE);
-      idempotencyKey.requireUnused(fresh);
+      fresh.requireUnused(idempotencyKey);
     }
     history.replay(fresh);
     return fresh;

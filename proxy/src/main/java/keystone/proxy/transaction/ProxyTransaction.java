@@ -238,8 +238,8 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       boolean autoCommit) {
     audit.beginStatement(redactedText);
     allow(statement.kind());
-    if (changedSchema) {
-      attempts.noteSchemaCommand();
+    if (statement.isCommand()) {
+      attempts.noteCommand();
     }
     if (statement.kind() != Kind.READ) {
       attempts.meter.noteWriting();

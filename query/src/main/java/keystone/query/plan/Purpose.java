@@ -11,21 +11,27 @@ import keystone.query.PreparedStatement.Kind;
  * What a query may do if it runs, as far as its text tells.
  *
  * @param reportedKind the kind that clients are told, which is Neo4j's for the same statement
+ * @param isCommand whether it calls a procedure that changes anything but vertices and edges
  * @param onlySystemChanges the procedures that it calls, if they all change users or the like
  */
-public record Purpose(Kind kind, Kind reportedKind, Set<String> onlySystemChanges) {
+public record Purpose(
+    Kind kind, Kind reportedKind, boolean isCommand, Set<String> onlySystemChanges) {
   public static Purpose of(CheckedStatement statement, Query query) {
     Mentions mentions = Mentions.of(query);
+    boolean isCommand =
+        mentions.procedures.stream()
+            .anyMatch(each -> each.administers() && each.access() != Procedure.Access.WRITE);
     // Beside batches, administrative calls act at once.
     if (statement.writes() || (statement.batches() && mentions.writes)) {
       Kind kind = query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
-      return new Purpose(kind, kind, Set.of());
+      return new Purpose(kind, kind, isCommand, Set.of());
     }
     return new Purpose(
         mentions.writes ? Kind.ADMINISTRATIVE : Kind.READ,
         mentions.procedures.stream().anyMatch(Purpose::isSystemCall)
             ? Kind.ADMINISTRATIVE
             : Kind.READ,
+        isCommand,
         mentions.procedures.stream()
                 .allMatch(each -> each.access() == Procedure.Access.WRITE_SYSTEM)
             ? mentions.procedures.stream().map(Procedure::name).collect(Collectors.toSet())

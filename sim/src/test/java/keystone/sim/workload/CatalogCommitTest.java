@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Unique;
-import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
@@ -382,32 +381,31 @@ final class CatalogCommitTest {
   }
 
   @Test
-  void aFailedBuildOrAChangeOfAUserLeavesTheKeyFree() {
+  void aFailedBuildLeavesTheKeyFree() {
     assertThat(
             cluster.await(
                 startKeyed(1, "CREATE CONSTRAINT n FOR (p:Person) REQUIRE p.n IS UNIQUE")))
         .isEqualTo("CONSTRAINT_CREATION_FAILED");
-    assertThat(
-            cluster.await(
-                startKeyed(
-                    1,
-                    "CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})")))
-        .isEqualTo("ok");
-    assertThat(cluster.await(startKeyed(1, cluster.identityOf("root"), COUNT))).isEqualTo("ok");
+    assertThat(cluster.await(startKeyed(1, COUNT))).isEqualTo("ok");
   }
 
   @Test
   @Tag("known-issue")
-  void aGrantOfARoleUsesUpItsKey() {
-    run("CREATE ROLE clerk");
-    run("CALL keystone.setUser('root', {password: 'a long password', role: 'admin'})");
-    Identity root = cluster.identityOf("root");
-    assertThat(cluster.await(startKeyed(1, root, "GRANT ROLE clerk TO root"))).isEqualTo("ok");
+  void theBuildOfALoneConstraintOutlastsAKeyedTransactionToo() {
+    cluster.losesPrepares = _ -> true;
+    CompletableFuture<?> late =
+        cluster.start(
+            1,
+            new TransactionOptions(false, 500, Map.of("idempotencyKey", "once")),
+            one -> CalmCluster.autoCommit(one, PHONES, Map.of()));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.catalog().uniques()).hasSize(2);
+    cluster.losesPrepares = _ -> false;
+    assertThatThrownBy(() -> cluster.await(late)).hasMessageContaining("within its timeout");
+    cluster.simulation.runFor(Duration.ofSeconds(10));
 
-    String repeat = cluster.await(startKeyed(1, root, "GRANT ROLE clerk TO root"));
-
-    assertThat(repeat).isIn("ok", "ALREADY_APPLIED");
-    assumeTrue(!repeat.equals("ok"), "Known issue: a repeat grants the role again");
+    assumeTrue(
+        view(this::run).contains("[phone, false]"), "Known issue: the build ends with the timeout");
   }
 
   @Test
@@ -425,13 +423,8 @@ final class CatalogCommitTest {
   }
 
   private CompletableFuture<String> startKeyed(int proxy, String statement) {
-    return startKeyed(proxy, Identity.ANONYMOUS, statement);
-  }
-
-  private CompletableFuture<String> startKeyed(int proxy, Identity user, String statement) {
     return cluster.start(
         proxy,
-        user,
         new TransactionOptions(false, 0, Map.of("idempotencyKey", "once")),
         one -> {
           try {

@@ -20,8 +20,12 @@ final class OpenTransaction {
   private CompletableFuture<Step> next = first;
 
   OpenTransaction(CalmCluster cluster, int proxy, Identity identity) {
+    this(cluster, proxy, identity, TransactionOptions.DEFAULT);
+  }
+
+  OpenTransaction(CalmCluster cluster, int proxy, Identity identity, TransactionOptions options) {
     this.cluster = cluster;
-    var _ = cluster.start(proxy, identity, TransactionOptions.DEFAULT, this::serve);
+    var _ = cluster.start(proxy, identity, options, this::serve);
   }
 
   /** One on proxy 1, in which these statements have succeeded. */
