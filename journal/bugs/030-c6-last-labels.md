@@ -21,15 +21,16 @@ more, at its start, so that it can delete the records and reveal nothing.
 | Records in earlier transactions of their own | The large one holds flushes back, so they take the same room |
 
 **Cost.** A delete of vertices whose label has ever had a second one takes two more rounds of reads, and writes a small row for each. A large one
-writes 8 bytes for each: with `--memory 128m` it takes 170,000 such vertices, against 200,000 on 0.3.0. Relabelling takes 190,000 again. Those are
-single runs on real processes, in steps of 10,000. A limited user's transaction at a checkpoint scans the packs once, and holds up to 16 bytes for each
+writes 8 bytes for each, which [at first lowered its limit](030-found-last-labels-shrank-a-delete.md). Relabelling takes 190,000 vertices again, in
+a single run on real processes. A limited user's transaction at a checkpoint scans the packs once, and holds up to 16 bytes for each
 vertex of the large deletes since.
 
 **Two gaps in the fix.** A tester, a model, found both on real processes. A record was in its digest's partition, so `admin rebuild` could keep a
 delete and lose its record. Records and packs are now in their vertices' partitions. And readers skipped the records of a vertex that seemed to have
 lived on, but a new key can equal an old generated id. That shortcut is gone.
 
-**What stays.** A vertex that 0.3.0 deleted has no record, and goes by its labels at the checkpoint until that ends.
+**What stays.** A vertex that 0.3.0 deleted has no record, and goes by its labels at the checkpoint until that ends. Nothing tells it from
+one that was deleted in plain sight, and hiding both would change a checkpoint's answers. `LastLabelsTest` has the case, as expected to fail.
 
 **Tests.** `LastLabelsTest`, which catches K13, K13a and K13b, and `ErasureTest` in `acceptance`. At first 96 of the simulator's
 seeds failed: it compares rows by their text, which gave a byte array's address. That now gives its bytes.

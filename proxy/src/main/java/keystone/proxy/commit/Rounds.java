@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteWriter;
@@ -47,6 +48,21 @@ final class Rounds {
       this.partition = partition;
       this.changes = changes;
       this.sizes = new int[changes.size()];
+    }
+
+    /** What the system's records take of the room that its deletes leave unused (W14). */
+    long coveredRoomBytes() {
+      long spareBytes = 0;
+      long recordBytes = 0;
+      for (int i = 0; i < sizes.length; i++) {
+        Change change = changes.get(i);
+        if (change instanceof Change.DeleteVertex) {
+          spareBytes += Room.SPARE_BYTES_PER_DELETE;
+        } else if (change.vertex().label() >= Catalog.FIRST_INTERNAL_LABEL) {
+          recordBytes += Room.takenBy(sizes[i], 1);
+        }
+      }
+      return Math.min(spareBytes, recordBytes);
     }
   }
 
@@ -117,11 +133,11 @@ final class Rounds {
     if (isOne()) {
       return number++ == 0 ? whole() : List.of();
     }
-    long remainingBytes = mostUnsentOnOneNode(routing);
+    boolean onlyAsks = number++ == 0;
+    long remainingBytes = mostUnsentOnOneNode(routing, onlyAsks);
     boolean divisible =
         shares.stream().map(share -> routing.primaryNode(share.partition)).distinct().count()
             < shares.size();
-    boolean onlyAsks = number++ == 0;
     Int2LongOpenHashMap takenByNode = new Int2LongOpenHashMap();
     List<Piece> round = new ArrayList<>();
     for (int position = 0; position < shares.size(); position++) {
@@ -160,14 +176,15 @@ final class Rounds {
     return bytes;
   }
 
-  private long mostUnsentOnOneNode(Routing routing) {
+  private long mostUnsentOnOneNode(Routing routing, boolean onlyAsks) {
     Int2LongOpenHashMap byNode = new Int2LongOpenHashMap();
     long mostBytes = 1;
     for (Share share : shares) {
       int[] copies = routing.copies(share.partition);
+      long bytes = share.unsentRoomBytes - (onlyAsks ? share.coveredRoomBytes() : 0);
       for (int at = 0; at < copies.length; at += 2) {
-        long before = byNode.addTo(copies[at], share.unsentRoomBytes);
-        mostBytes = Math.max(mostBytes, before + share.unsentRoomBytes);
+        long before = byNode.addTo(copies[at], bytes);
+        mostBytes = Math.max(mostBytes, before + bytes);
       }
     }
     return mostBytes;

@@ -44,7 +44,8 @@ public record Prepare(
    *
    * @param number how many parts of this share came before it
    * @param shareBytes the whole share's size, encoded
-   * @param remainingBytes the most {@link Room} that this round and the later ones take on one node
+   * @param remainingBytes the most {@link Room} that this round and the later ones take on one
+   *     node. The first round leaves out the records that its deletes have room for (W14)
    * @param divisible the transaction has several shares at one primary's node
    */
   public record Part(int number, int shareBytes, long remainingBytes, boolean divisible) {

@@ -13,6 +13,12 @@ public record Room(long usedBytes, long totalBytes, long awaitedBytes, boolean s
   /** That of a node that has not said. */
   public static final Room UNKNOWN = new Room(0, Long.MAX_VALUE >> 8, 0, false);
 
+  /**
+   * How much of the system's records need not be asked for with each deleted vertex, since {@link
+   * #takenBy} overrates both. It is enough for the vertex's part of a pack of last labels (K13).
+   */
+  public static final int SPARE_BYTES_PER_DELETE = 28;
+
   /** A change is held twice in the log's count, and once in the memory table under a header. */
   private static final int COPIES_OF_A_BYTE = 3;
 
