@@ -27,7 +27,7 @@ gave its first event after 2.5 s, against 0.1 s before, in one run.
 so its edges' events came on the wrong side of its own. It now is. It also found that a transaction from before a new denial left its edges out, so a commit now goes
 by the proxy's latest privileges.
 
-**Limits.** It needs format level 2, since a proxy of 0.3.0 would give the vertex three times. For a label that no privilege named at the time, only
+**Limits.** It needs format level 2, since a proxy of 0.3.0 would give the vertex three times. `FeedAcrossUpgradeTest` shows that, as expected to fail. For a label that no privilege named at the time, only
 about 1,000 edges for each node and epoch are kept. A cursor that needs others is refused, and never given a wrong copy.
 
 **Tests.** `StrictCopy` no longer reads or drops edges by itself, and `FeedCopy` and `SoundFeed` fail at an edge without its end. Those two read as

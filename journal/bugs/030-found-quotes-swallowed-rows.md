@@ -16,4 +16,4 @@ one column.
 the second. Files with those delimiters cannot hold free text without quoting, so quotes there are taken at their word. A whole cell in quotes
 on one line still loses them, whatever the delimiter, unless the flag is given: spreadsheets write exactly that.
 
-**Test.** `QuotingTest`.
+**Test.** `QuotingTest`. Its cases of commas and semicolons are expected to fail.

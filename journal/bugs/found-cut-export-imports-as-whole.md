@@ -20,4 +20,4 @@ is sorted by name, so the lost files must also be the last by name.
 
 **Cost.** An import reads the export once more before it starts, in each of its parts. Not measured. Earlier releases cannot read a new export.
 
-**Tests.** `ExportManifestTest`.
+**Tests.** `ExportManifestTest`. Its case of what is left, with that flag, is expected to fail.

@@ -2,11 +2,13 @@ package keystone.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.Set;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,20 @@ final class QuotingTest extends ImportFixture {
     assertThat(cluster.graph())
         .containsExactly(
             "Line(id=1){text='\"a\"'}", "Line(id=2){text='\"b\"\" c'}", "Line(id=3){text='🐀 \"'}");
+  }
+
+  /** The same bytes are ordinary CSV, with one row whose text has three lines. */
+  @ParameterizedTest
+  @Tag("known-issue")
+  @ValueSource(chars = {',', ';'})
+  void rowsBetweenStrayQuotesAreNotLostWithOtherDelimiters(char delimiter) throws IOException {
+    String content = "id,text\n1,\"It was\n2,late\n3,by then.\"\n".replace(',', delimiter);
+    nodes("Line=" + file("lines.csv", content));
+
+    long vertices = load().vertices();
+
+    assertThat(vertices).isIn(1L, 3L);
+    assumeTrue(vertices == 3, "Known issue: three rows are read as one");
   }
 
   private void readWithQuoting(boolean quoting) {

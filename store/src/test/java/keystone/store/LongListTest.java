@@ -5,6 +5,7 @@ import static keystone.store.testing.Reads.count;
 import static keystone.store.testing.Reads.expand;
 import static keystone.store.testing.Reads.ids;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.function.LongFunction;
@@ -13,6 +14,7 @@ import java.util.stream.LongStream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Expiry;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
@@ -21,11 +23,13 @@ import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.store.read.ReadLimits;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
 import keystone.wire.storage.ReadReply;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -147,6 +151,45 @@ class LongListTest {
     assertThat(test.partition.manifest().sizeBytes())
         .as("the list is not rewritten")
         .isLessThan(listBytes + listBytes / 50);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void theDegreeOfAnExpiringTypeStaysCheapAfterADelete() {
+    assertThat(count(cheaply(() -> test.read(degreeFrom(0), INPUT)))).isEqualTo(EDGES);
+    test.commit(List.of(new Change.DeleteEdge(HUB, Direction.OUT, 0, VertexId.of(0, 7), 1)));
+
+    assumeCheapDegree(0, EDGES - 1);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void soItDoesIfExpiredEdgesLieAllOverTheList() {
+    assumeCheapDegree(1_000, EDGES - 1_000);
+  }
+
+  private void assumeCheapDegree(long cutoff, long degree) {
+    long before = test.store.status().coldReadBytes();
+    assertThat(count(test.read(degreeFrom(cutoff), INPUT))).isEqualTo(degree);
+    long readBytes = test.store.status().coldReadBytes() - before;
+    assumeTrue(
+        readBytes < listBytes / 50,
+        "Known issue: it read %d bytes of a list of %d".formatted(readBytes, listBytes));
+  }
+
+  private static ReadSpec degreeFrom(long cutoff) {
+    List<Expiry> expiries = List.of(new Expiry(0, TIME, cutoff, Expiry.NEVER));
+    return new ReadSpec.Expand(
+        true,
+        false,
+        new int[] {0},
+        0,
+        List.of(),
+        null,
+        null,
+        Limit.NONE,
+        Projection.COUNT,
+        expiries);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import keystone.model.read.Rows;
 import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.query.graph.Read;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A vertex that was hidden when it was deleted stays so at earlier checkpoints (K13). */
@@ -135,6 +137,25 @@ final class LastLabelsTest {
     assertThat(records()).isZero();
   }
 
+  /** Without its record, the delete is as that release stores it. */
+  @Test
+  @Tag("known-issue")
+  void aVertexThatTheLastReleaseDeletedStaysHidden() {
+    db.root(FIRST + "SET f:Sealed", FIRST + "DELETE f");
+    assertThat(shownAt("before")).isEqualTo("[2][3][4][5]");
+    VertexId record = verticesOf(Catalog.FIRST_INTERNAL_LABEL + 2).getFirst();
+    db.cluster.administer(own ->
+        own.transact(graph -> {
+          graph.writes().deleteVertex(record);
+          return true;
+        }));
+
+    String shown = shownAt("before");
+
+    assertThat(shown).isIn("[2][3][4][5]", "[1][2][3][4][5]");
+    assumeTrue(!shown.contains("[1]"), "Known issue: it goes by its labels at the checkpoint");
+  }
+
   private String shownAt(String checkpoint) {
     return db.with(Map.of("asOf", checkpoint), "ana", "MATCH (f:File) RETURN f.n ORDER BY f.n");
   }
@@ -155,18 +176,22 @@ final class LastLabelsTest {
 
   /** The half of each hash that decides its partition. */
   private List<Long> placesOf(int label) {
+    return verticesOf(label).stream().map(vertex -> vertex.hash() >>> Integer.SIZE).toList();
+  }
+
+  private List<VertexId> verticesOf(int label) {
     ReadSpec scan = new ReadSpec.Scan(label, List.of(), Limit.NONE, Projection.VERTICES);
     return db.cluster.administer(own ->
         own.read(reader -> {
-          List<Long> places = new ArrayList<>();
+          List<VertexId> vertices = new ArrayList<>();
           try (Read read = reader.open(scan, ReadInput.NONE)) {
             for (Rows rows = read.next(); rows != null; rows = read.next()) {
               for (int row = 0; row < rows.size(); row++) {
-                places.add(rows.vertices().get(row).hash() >>> Integer.SIZE);
+                vertices.add(rows.vertices().get(row));
               }
             }
           }
-          return places;
+          return vertices;
         }));
   }
 }

@@ -11,17 +11,22 @@ import keystone.proxy.transaction.TransactionOptions;
 final class SecuredCluster {
   static final String PASSWORD = "'first-password'";
 
-  final CalmCluster cluster = withHistory();
+  static final NodeSettings SETTINGS =
+      NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2)));
+
+  final CalmCluster cluster;
 
   SecuredCluster() {
+    this(withHistory());
+  }
+
+  SecuredCluster(CalmCluster cluster) {
+    this.cluster = cluster;
     cluster.run(0, "CALL keystone.setUser('root', {password: " + PASSWORD + ", role: 'admin'})");
   }
 
   static CalmCluster withHistory() {
-    return new CalmCluster(
-        2,
-        NodeSettings.tiny()
-            .with(HistorySettings.within(Duration.ofDays(7), Duration.ofMinutes(2))));
+    return new CalmCluster(2, SETTINGS);
   }
 
   /** Runs statements as root, and returns the rows of the last. */
