@@ -3,6 +3,7 @@ package keystone.proxy.access;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.records.LaterEndings;
 import keystone.query.graph.EntryTable;
+import keystone.query.graph.FormerMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param checkpoint is run between chunks that give no row
  */
 public record RawGraph(
-    Catalog catalog, EntryTable.Reader storage, @Nullable Today today, Runnable checkpoint) {
+    Catalog catalog,
+    EntryTable.Reader storage,
+    FormerMarks formerMarks,
+    @Nullable Today today,
+    Runnable checkpoint) {
 
   /** Starts reads of the present. */
   public interface Today extends EntryTable.Reader {

@@ -217,8 +217,13 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
           graph.label(vertices.label(row)).byMarks()
               ? marks.get(vertices.get(row))
               : PropertyMap.EMPTY;
-      return own == null ? ifAbsent : graph.ofVertex(vertices.label(row), own);
+      return own == null ? ifAbsent : ofVertex(vertices, row, own);
     };
+  }
+
+  /** What shows of one of these vertices, which has these marks now. Null if it is hidden. */
+  @Nullable ReadableProperties ofVertex(VertexColumn vertices, int row, PropertyMap marks) {
+    return graph.ofVertex(vertices.label(row), raw.formerMarks().in(vertices, row, marks));
   }
 
   private Set<VertexId> decidedByMarks(VertexColumn vertices) {

@@ -161,6 +161,11 @@ final class VisibleGraph implements Visibility {
   }
 
   @Override
+  public boolean goesByMarks(int label) {
+    return label(label).byMarks();
+  }
+
+  @Override
   public boolean showsKey(int label) {
     return label(label).always(Filter.KEY);
   }

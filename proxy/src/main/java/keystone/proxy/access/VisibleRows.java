@@ -130,8 +130,8 @@ final class VisibleRows implements Read {
   private @Nullable ReadableProperties readableOf(Rows all, int group, int row) {
     PropertyMap marks = own.byMarks() ? filter.marksIn(all, row) : PropertyMap.EMPTY;
     return switch (spec) {
-      case ReadSpec.Fetch _ -> filter.graph().ofVertex(inputs.label(all.input(group)), marks);
-      case ReadSpec.Scan _ -> filter.graph().ofVertex(all.vertices().label(row), marks);
+      case ReadSpec.Fetch _ -> filter.ofVertex(inputs, all.input(group), marks);
+      case ReadSpec.Scan _ -> filter.ofVertex(all.vertices(), row, marks);
       case ReadSpec.Expand _ -> filter.graph().type(all.type(group)).cases().getFirst();
       case ReadSpec.EdgeScan _ -> own.cases().getFirst();
     };

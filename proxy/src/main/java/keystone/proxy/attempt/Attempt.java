@@ -307,7 +307,8 @@ public final class Attempt implements Graph {
   }
 
   private RawGraph raw() {
-    return new RawGraph(judgedCatalog(), this::openStored, present, this::checkpoint);
+    return new RawGraph(
+        judgedCatalog(), this::openStored, writes.formerMarks(), present, this::checkpoint);
   }
 
   @Override

@@ -75,6 +75,7 @@ public final class Mutations {
           GqlStatus.EDGES_REMAIN,
           "A deleted node's key cannot be used again until its relationships have been deleted");
     }
+    writes.formerMarks().forget(vertex);
     entities.created(vertex, row);
   }
 
@@ -258,6 +259,9 @@ public final class Mutations {
     }
     if (patch.size() == 0) {
       writes.noteLock();
+    } else if (execution.graph().visibility().goesByMarks(vertex.label())
+        && !entities.isNew(vertex)) {
+      writes.noteRelabelling(vertex, patch);
     }
     unique.patching(vertex, patch);
     writes.patchVertex(vertex, patch);
@@ -321,6 +325,7 @@ public final class Mutations {
     }
     count(Counter.RELATIONSHIPS_EXPIRED, expired.judge());
     unique.settle();
+    writes.formerMarks().clear();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (Counter counter : COUNTERS) {
       if (counts[counter.ordinal()] != 0) {

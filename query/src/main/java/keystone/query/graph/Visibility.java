@@ -35,6 +35,11 @@ public interface Visibility {
     return true;
   }
 
+  /** Whether what shows of a label's vertices can depend on their marks. */
+  default boolean goesByMarks(int label) {
+    return false;
+  }
+
   /** Whether a label's key, which is part of each vertex's identity, may be shown. */
   default boolean showsKey(int label) {
     return true;

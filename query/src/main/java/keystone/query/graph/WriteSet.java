@@ -33,6 +33,7 @@ public final class WriteSet {
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();
+  private final FormerMarks formerMarks = new FormerMarks();
   // By edge type. Only a MERGE that has matched an expiring edge adds any.
   private final Map<Integer, Set<VertexId>> namesForRenewals = new HashMap<>(0);
   private final BitSet renewedTypes = new BitSet(0);
@@ -199,6 +200,16 @@ public final class WriteSet {
    */
   public void patchVertex(VertexId vertex, PropertyMap patch) {
     of(vertex, patch).patch(patch);
+  }
+
+  /** Records that the running statement changes these marks, which may decide what it sees. */
+  public void noteRelabelling(VertexId vertex, PropertyMap patch) {
+    formerMarks.note(vertex, patch);
+    sizeBytes += FormerMarks.ENTRY_BYTES;
+  }
+
+  public FormerMarks formerMarks() {
+    return formerMarks;
   }
 
   /** Deletes a vertex. The transaction must delete its edges too. */

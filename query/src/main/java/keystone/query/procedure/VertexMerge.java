@@ -134,10 +134,13 @@ final class VertexMerge {
     MergeRules.Merged ofVertices = rules.new Merged(false);
     entities.load(List.copyOf(group));
     for (VertexId vertex : group) {
-      PropertyMap row = entities.row(entities.identified(vertex));
+      VertexId stored = entities.identified(vertex);
+      PropertyMap row = entities.row(stored).unredacted();
+      PropertyMap asFound = execution.graph().writes().formerMarks().in(stored, row);
       // It goes by the rights alone, so that a refusal tells nothing of the values.
       Visibility visibility = execution.graph().visibility();
-      if (!visibility.showsWholeVertex(vertex.label(), row.unredacted())
+      if (!visibility.showsWholeVertex(vertex.label(), row)
+          || !visibility.showsWholeVertex(vertex.label(), asFound)
           || !edges.of(vertex).stream().allMatch(edge -> visibility.showsWholeEdges(edge.type()))) {
         throw forbidden("unless it may read every property of them and of their relationships");
       }

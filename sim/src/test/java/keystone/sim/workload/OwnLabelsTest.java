@@ -1,0 +1,98 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A statement sets or removes a label that decides what its own user may see. */
+final class OwnLabelsTest {
+  private static final String FIRST = "MATCH (n:Account {id: 1}) ";
+
+  private final SecuredCluster db = new SecuredCluster();
+
+  @BeforeEach
+  void load() {
+    db.root(
+        "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS KEY",
+        "UNWIND [1, 2] AS id CREATE (:Account {id: id, balance: 100})");
+    db.user(
+        "ana",
+        "GRANT ALL ON GRAPH *",
+        "DENY TRAVERSE ON GRAPH * NODES Archived",
+        "DENY READ {balance} ON GRAPH * NODES Sealed");
+  }
+
+  /** The next statement of the transaction goes by the new labels. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          REMOVE n:Sealed | SET n:Sealed    | [100] | [null]
+          REMOVE n:Sealed | SET n:Archived  | [100] | ''
+          SET n:Sealed    | REMOVE n:Sealed | [null] | [100]
+          REMOVE n:Sealed | SET n:Sealed WITH n REMOVE n:Sealed | [100] | [100]
+          """)
+  void aStatementSeesByTheLabelsThatItFound(String before, String change, String own, String next) {
+    db.root(FIRST + before, FIRST + "MATCH (m:Account {id: 2}) CREATE (n)-[:PAYS]->(m)");
+    for (String read :
+        List.of(
+            "RETURN n.balance",
+            "RETURN [n][0].balance",
+            "WITH n.id AS id ORDER BY id MATCH (m:Account {id: id}) RETURN m.balance",
+            "WITH count(*) AS c MATCH (m:Account) WHERE m.id + c = 2 RETURN m.balance",
+            "WITH count(*) AS c MATCH (m:Account {id: 1 + c})<--(o) RETURN o.balance")) {
+      OpenTransaction open = db.begin("ana");
+
+      assertThat(open.run(FIRST + change + " " + read)).as(read).isEqualTo(own);
+      assertThat(open.run(FIRST + "RETURN n.balance")).isEqualTo(next);
+      assertThat(open.run("RETURN 1 / 0")).startsWith("ARITHMETIC");
+    }
+  }
+
+  /** A large statement forgets rows, and reads them again as this one does. */
+  @Test
+  void andStoresTheSameIfItReadsARowAgain() {
+    String again = " WITH n.id AS id ORDER BY id MATCH (m:Account {id: id}) ";
+    String raise = "SET m.balance = coalesce(m.balance, 0) + 1";
+
+    assertThat(db.as("ana", "MATCH (n:Account) SET n:Sealed" + again + raise)).isEmpty();
+
+    assertThat(db.root("MATCH (n:Account) RETURN n.balance")).isEqualTo("[101][101]");
+  }
+
+  @Test
+  void aNewVertexWithTheKeyGoesByItsOwnLabels() {
+    String replace = "SET n:Sealed DELETE n CREATE (:Account:Archived {id: 1})";
+
+    assertThat(db.as("ana", FIRST + replace + " WITH count(*) AS c MATCH (m:Account) RETURN m.id"))
+        .isEqualTo("[2]");
+  }
+
+  @Test
+  void andShowsOnceItHasALabelThatAllowsThat() {
+    db.user("bo", "GRANT WRITE ON GRAPH *", "GRANT MATCH {*} ON GRAPH * NODES Open");
+    db.root(FIRST + "SET n:Open");
+    String create = "CREATE (n:Account {id: 3}) SET n:Open";
+
+    assertThat(db.as("bo", create + " WITH count(*) AS c MATCH (m:Account) RETURN sum(m.id)"))
+        .isEqualTo("[4]");
+  }
+
+  @Test
+  void aMergeLosesNoPropertyThatTheStatementCannotSeeYet() {
+    db.root("CREATE (:Old:Sealed {balance: 7})");
+    String merge =
+        "MATCH (n:Old) CREATE (x:New) WITH * CALL apoc.refactor.mergeNodes([x, n]) YIELD node RETURN 1";
+
+    assertThat(db.as("ana", merge.replace("CREATE", "REMOVE n:Sealed CREATE")))
+        .startsWith("FORBIDDEN");
+    assertThat(db.as("ana", "MATCH (n:Old) REMOVE n:Sealed") + db.as("ana", merge))
+        .isEqualTo("[1]");
+    assertThat(db.root("MATCH (n:Old) RETURN n.balance")).isEqualTo("[7]");
+  }
+}
