@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.value.ValueLimits;
@@ -33,8 +33,8 @@ final class ApocLists {
     return switch (call.function) {
       case COLL_SUM -> list.isEmpty() ? null : sum(list);
       case COLL_AVG -> list.isEmpty() ? null : sum(list) / list.size();
-      case COLL_MIN -> list.stream().filter(Objects::nonNull).min(this::order).orElse(null);
-      case COLL_MAX -> list.stream().filter(Objects::nonNull).max(this::order).orElse(null);
+      case COLL_MIN -> extreme(list, (best, next) -> isLess(next, best));
+      case COLL_MAX -> extreme(list, this::isLess);
       case COLL_SORT -> list.stream().sorted(this::order).toList();
       case COLL_CONTAINS -> positions(list).findFirst().isPresent();
       case COLL_INDEX_OF -> (long) positions(list).findFirst().orElse(-1);
@@ -76,6 +76,22 @@ final class ApocLists {
     return list.stream()
         .mapToDouble(item -> call.as(Number.class, item).doubleValue())
         .reduce(0, Double::sum);
+  }
+
+  /** Of items that cannot be compared, the earlier stays. */
+  private static @Nullable Object extreme(List<?> list, BiPredicate<Object, Object> givesWay) {
+    Object best = null;
+    for (Object next : list) {
+      if (next != null && (best == null || givesWay.test(best, next))) {
+        best = next;
+      }
+    }
+    return best;
+  }
+
+  private boolean isLess(Object one, Object other) {
+    call.environment.checkpoint();
+    return Boolean.TRUE.equals(Values.less(one, other, call.environment.vertexOrder()));
   }
 
   private int order(@Nullable Object one, @Nullable Object other) {

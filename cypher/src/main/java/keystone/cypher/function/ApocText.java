@@ -84,6 +84,10 @@ final class ApocText {
     String filler = call.optional(2, String.class, " ");
     long count =
         Math.max(call.text(0).length(), call.as(Long.class, call.value(1))) - call.text(0).length();
+    if (count == 0) {
+      return "";
+    }
+
     if (filler.isEmpty()) {
       throw call.failure("it cannot pad with an empty string");
     }

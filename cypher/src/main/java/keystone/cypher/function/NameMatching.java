@@ -69,7 +69,10 @@ final class NameMatching {
     }
     Pace pace = new Pace(call.environment);
     if (call.function == ScalarFunction.TEXT_JARO_WINKLER_DISTANCE) {
-      return new JaroWinklerDistance().apply(pace.of(one), pace.of(other));
+      // The library knows equal texts, empty ones among them, only as plain strings.
+      return one.equals(other)
+          ? 0.0
+          : new JaroWinklerDistance().apply(pace.of(one), pace.of(other));
     }
     long edits = LevenshteinDistance.getDefaultInstance().apply(pace.of(one), pace.of(other));
     int longest = Math.max(one.length(), other.length());
