@@ -24,7 +24,7 @@ bucket needs no repair, since an upload counts only once it has been read back (
 **Cost.** While a store throttles every read of the marker, new connections carry no change. A restore without `--source-cluster` looks for its
 point twice, first only to learn whose markers count. Neither was timed.
 
-**Limits.** An endpoint with neither a marker nor a recorded place is not checked, as in a bucket that has only 0.3.0's backups. A server that closes
+**Limits.** An endpoint with neither a marker nor a recorded place is [checked only if it holds backups](030-found-endpoints-without-a-marker.md). A server that closes
 each connection after one request is checked by its address alone, and its word that an object is missing is taken.
 
 **Tests.** Five new cases of `SwappedEndpointsTest` and the copy in `RestoreConnectionsTest` failed with the fix taken out (B10a, B10b). Behind the

@@ -1,6 +1,7 @@
 package keystone.blob.lease;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,23 +76,35 @@ public final class Markers {
   }
 
   /**
-   * Has connections recognize each endpoint that has its marker, for a process without a lease
-   * (B10). The future gives those that have only another endpoint's.
+   * What the endpoints' markers show.
+   *
+   * @param isWhole whether each has its own
+   * @param swapped those that have only another endpoint's
    */
-  public CompletableFuture<List<Endpoint>> recognizeEndpoints() {
-    return onEach(at -> store(at).list(folder + "claim-").thenApply(found -> recognize(at, found)))
-        .thenApply(each -> each.stream().flatMap(Optional::stream).toList());
+  public record Recognition(boolean isWhole, List<Endpoint> swapped) {}
+
+  /** Has connections recognize each endpoint that has its marker, without a lease (B10). */
+  public CompletableFuture<Recognition> recognizeEndpoints() {
+    return onEach(at -> store(at).list(folder + "claim-")).thenApply(this::recognize);
   }
 
-  private Optional<Endpoint> recognize(int position, List<BlobInfo> listing) {
-    List<String> names = listing.stream().map(BlobInfo::name).toList();
-    if (names.contains(markerName(position))) {
-      store(position).recognizeBy(markerName(position), true);
-      return Optional.empty();
+  private Recognition recognize(List<List<BlobInfo>> listings) {
+    boolean isWhole = true;
+    List<Endpoint> swapped = new ArrayList<>();
+    for (int position = 0; position < listings.size(); position++) {
+      List<String> names = listings.get(position).stream().map(BlobInfo::name).toList();
+      if (names.contains(markerName(position))) {
+        store(position).recognizeBy(markerName(position), true);
+        continue;
+      }
+      isWhole = false;
+      if (IntStream.range(0, endpoints.size())
+          .mapToObj(this::markerName)
+          .anyMatch(names::contains)) {
+        swapped.add(endpoints.get(position));
+      }
     }
-    return IntStream.range(0, endpoints.size()).mapToObj(this::markerName).anyMatch(names::contains)
-        ? Optional.of(endpoints.get(position))
-        : Optional.empty();
+    return new Recognition(isWhole, swapped);
   }
 
   /** Compares every marker with an owner record. The future does not fail. */

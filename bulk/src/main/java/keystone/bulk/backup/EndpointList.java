@@ -2,6 +2,7 @@ package keystone.bulk.backup;
 
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -73,6 +74,21 @@ final class EndpointList implements AutoCloseable {
     }
   }
 
+  /**
+   * For a bucket that has recorded no list: has each endpoint recognized by the first of these
+   * objects that belongs there (B10). All must have been seen.
+   */
+  void recognizeByObjects(Collection<String> objects) {
+    for (int position = 0; position < endpoints.size(); position++) {
+      for (String name : objects) {
+        if (Endpoint.indexOf(name, endpoints.size()) == position) {
+          endpoints.get(position).store().recognizeBy(name, true);
+          break;
+        }
+      }
+    }
+  }
+
   /** Records the list, unless what release 0.3.0 has left in the bucket speaks against it. */
   void establish(BucketContents contents, Predicate<String> isOfBackups) {
     List<String> objects = contents.names().stream().filter(isOfBackups).toList();
@@ -84,6 +100,7 @@ final class EndpointList implements AutoCloseable {
         throw wrong(
             "the bucket has objects of backups but no whole backup, as if an endpoint were left out");
       }
+      recognizeByObjects(objects);
     }
     String list = FOLDER + Long.toHexString(new SecureRandom().nextLong());
     putOnEach(position -> place(list, position));

@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
-import keystone.blob.Endpoint;
 import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
@@ -38,8 +37,24 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
    * @param target the cluster that is restored into, or 0
    */
   RestorePoint find(PointChoice choice, long target) {
-    recognizeEndpoints(choice, target);
-    RestorePoint wanted = Fibers.call(loop, () -> choose(choice, target, this::noteEarlierStart));
+    try (EndpointList endpoints = new EndpointList(source)) {
+      // A listing from another store would be short, and an earlier point pass for the last (B10).
+      boolean isRecognized = endpoints.check() || recognizeByMarkers(choice, target);
+      RestorePoint point = firstSound(choose(choice, target, this::noteEarlierStart), choice);
+      if (isRecognized) {
+        return point;
+      }
+      endpoints.recognizeByObjects(point.checkpoint().objectSizes().keySet());
+      RestorePoint checked = choose(choice, target, _ -> {});
+      if (checked.version() != point.version() || !checked.layout().equals(point.layout())) {
+        point = firstSound(checked, choice);
+        endpoints.recognizeByObjects(point.checkpoint().objectSizes().keySet());
+      }
+      return point;
+    }
+  }
+
+  private RestorePoint firstSound(RestorePoint wanted, PointChoice choice) {
     for (RestorePoint point = wanted; ; ) {
       Optional<String> missing = firstMissing(point.checkpoint().objectSizes());
       if (missing.isEmpty()) {
@@ -59,27 +74,27 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
     }
   }
 
-  /** A listing from another store would be short, and an earlier point pass for the last (B10). */
-  private void recognizeEndpoints(PointChoice choice, long target) {
-    try (EndpointList endpoints = new EndpointList(source)) {
-      if (!endpoints.check()) {
-        Long named = choice.cluster();
-        long cluster =
-            named != null
-                ? named
-                : Fibers.call(loop, () -> choose(choice, target, _ -> {})).layout().clusterId();
-        List<Endpoint> swapped = Copies.await(new Markers(source, cluster).recognizeEndpoints());
-        if (!swapped.isEmpty()) {
-          throw new BulkException(
-              swapped.getFirst()
-                  + " has another endpoint's marker. Check the list and order of its endpoints.");
-        }
-      }
+  /** Returns whether every endpoint has one. */
+  private boolean recognizeByMarkers(PointChoice choice, long target) {
+    Long named = choice.cluster();
+    Markers markers =
+        new Markers(
+            source, named != null ? named : choose(choice, target, _ -> {}).layout().clusterId());
+    Markers.Recognition found = Copies.await(markers.recognizeEndpoints());
+    if (!found.swapped().isEmpty()) {
+      throw new BulkException(
+          found.swapped().getFirst()
+              + " has another endpoint's marker. Check the list and order of its endpoints.");
     }
+    return found.isWhole();
+  }
+
+  private RestorePoint choose(PointChoice choice, long target, Consumer<String> passedOver) {
+    return Fibers.call(loop, () -> chooseOnFiber(choice, target, passedOver));
   }
 
   /** A running cluster deletes what a listing has shown, and a new listing then lacks it. */
-  private RestorePoint choose(PointChoice choice, long target, Consumer<String> passedOver) {
+  private RestorePoint chooseOnFiber(PointChoice choice, long target, Consumer<String> passedOver) {
     Set<String> losses = new HashSet<>();
     while (true) {
       StoredHistory history = new StoredHistory(source);

@@ -68,9 +68,15 @@ final class BackedUpCluster implements BucketBackup.Cluster {
 
   /** The version that a restore would give, once it has read all of the backup. */
   long check(BlobStore target, String name) {
-    try (HistoryRestore restore =
-        new HistoryRestore(
-            target, new PointChoice(Instant.MAX, Description.BACKUP + name, id), Progress.SILENT)) {
+    return check(target, new PointChoice(Instant.MAX, Description.BACKUP + name, id));
+  }
+
+  long checkLatest(BlobStore target) {
+    return check(target, new PointChoice(Instant.MAX, null, id));
+  }
+
+  private static long check(BlobStore target, PointChoice choice) {
+    try (HistoryRestore restore = new HistoryRestore(target, choice, Progress.SILENT)) {
       return restore.check().version();
     }
   }
