@@ -12,6 +12,6 @@ checkpoint was dated when it was asked for, though its entry takes writes until 
 Refreshing the reports first would not do, since those that waited in a socket look new.
 
 **Not covered.** Dates that are stored cannot be told from right ones, and age out with the history. A sleep that also stops the monotonic
-clock looks like a step of the leader's clock, until most nodes have been heard again.
+clock needed [a fix of its own](030-found-a-sleep-dated-history-early.md).
 
 **Tests.** `HistoryTimeTest`, with the variant A14, and `DatedCommandTest`.

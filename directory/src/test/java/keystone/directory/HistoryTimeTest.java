@@ -51,6 +51,36 @@ final class HistoryTimeTest {
     assertThat(errorsMillis).containsOnly(0L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesASleepThatStopsTheMonotonicClock(boolean nodesAreHeard) {
+    cluster.runMillis(3_037);
+    look();
+    nodes.forEach(SimProcess::pause);
+    Stream.concat(members.stream(), nodes.stream())
+        .forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    long wokeMillis = members.getFirst().epochMillis();
+    var reply = history.look();
+    cluster.runMillis(50);
+    if (nodesAreHeard) {
+      nodes.forEach(SimProcess::resume);
+    }
+
+    assertThat(cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis())
+        .isBetween(wokeMillis, members.getFirst().epochMillis());
+  }
+
+  @Test
+  void aStepOfTheMembersAloneDatesNothingLate() {
+    cluster.runMillis(3_037);
+    members.forEach(each -> each.setClockError(HOURS.toMillis(1)));
+
+    for (int round = 0; round < 30; round++) {
+      assertThat(look().timeMillis() - client.epochMillis()).isBetween(-1_000L, 2_000L);
+      cluster.runMillis(100);
+    }
+  }
+
   @Test
   void aStepAheadCountsOnlyWhileTheNodesBearItOut() {
     members.forEach(each -> each.setClockError(HOURS.toMillis(1)));

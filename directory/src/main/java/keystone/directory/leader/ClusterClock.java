@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import keystone.directory.admission.History;
 import keystone.directory.consensus.QuorumClock;
@@ -29,7 +30,7 @@ final class ClusterClock {
   private final Loop loop;
   private final DirectoryState state;
   private final QuorumClock members;
-  private final Map<String, Long> secondsByNode = new HashMap<>();
+  private final Map<String, Report> reportsByNode = new HashMap<>();
   private Set<String> holders = Set.of();
   private long censusAtNanos;
 
@@ -41,6 +42,9 @@ final class ClusterClock {
 
   private final ReportedTime ofMembers = new ReportedTime();
   private final ReportedTime ofNodes = new ReportedTime();
+  private final ClockDoubt doubt = new ClockDoubt();
+
+  private record Report(long seconds, long heardAtNanos) {}
 
   ClusterClock(Loop loop, DirectoryState state, QuorumClock members) {
     this.loop = loop;
@@ -66,21 +70,41 @@ final class ClusterClock {
 
   /**
    * What history is dated by: this member's clock, as far as the members or the nodes bear it out.
+   * In doubt it stands, since an early date would give a restore later writes.
    */
-  long bearOut(long ownMillis) {
+  long historyMillis() {
+    long ownMillis = loop.epochMillis();
+    long borneMillis = compare(ownMillis);
+    return doubt.isOpen() ? ownMillis : borneMillis;
+  }
+
+  /** Whether the nodes' next reports will tell what history is to be dated by. */
+  boolean awaitsVerdict() {
+    var _ = compare(loop.epochMillis());
+    return doubt.awaitsVerdict(loop.nowNanos());
+  }
+
+  private long compare(long ownMillis) {
+    long borneMillis = bearOut(ownMillis);
+    doubt.note(borneMillis < ownMillis, loop.nowNanos());
+    return borneMillis;
+  }
+
+  private long bearOut(long ownMillis) {
     long byMembers = ofMembers.bearOut(ownMillis, loop.nowNanos());
     long byNodes = ofNodes.bearOut(ownMillis, loop.nowNanos());
     return Math.abs(byNodes - ownMillis) < Math.abs(byMembers - ownMillis) ? byNodes : byMembers;
   }
 
-  /** The same by the members alone, who follow no step ahead. */
+  /** The time by the members alone, who follow no step ahead. */
   long membersNowSeconds() {
     return MILLISECONDS.toSeconds(
         ofMembers.bearOut(SECONDS.toMillis(members.ownSeconds()), loop.nowNanos()));
   }
 
   void heard(Heartbeat heartbeat) {
-    secondsByNode.put(heartbeat.witness().name(), heartbeat.clockSeconds());
+    reportsByNode.put(
+        heartbeat.witness().name(), new Report(heartbeat.clockSeconds(), loop.nowNanos()));
   }
 
   /** An outage that a process has timed has passed, though the nodes' clocks may be behind. */
@@ -96,12 +120,7 @@ final class ClusterClock {
       holders = new History(state).holders();
       censusAtNanos = loop.nowNanos();
     }
-    long[] heard =
-        holders.stream()
-            .flatMap(name -> Stream.ofNullable(secondsByNode.get(name)))
-            .mapToLong(Long::longValue)
-            .sorted()
-            .toArray();
+    long[] heard = ofHolders(Report::seconds);
     int most = holders.size() / 2 + 1;
     long membersSeconds = members.seconds();
     ofMembers.hear(membersSeconds, loop.nowNanos());
@@ -110,6 +129,8 @@ final class ClusterClock {
       return;
     }
     ofNodes.hear(heard[heard.length - most], loop.nowNanos());
+    var _ = compare(loop.epochMillis());
+    doubt.heardMostSince(ofHolders(Report::heardAtNanos)[heard.length - most]);
     long nodesSeconds = Math.min(heard[heard.length - most], membersSeconds);
     if (nodesSeconds > countedSeconds()) {
       reach(nodesSeconds);
@@ -117,6 +138,15 @@ final class ClusterClock {
     time =
         new ClusterTime(
             membersSeconds, Math.min(membersSeconds, countedSeconds()), heard[heard.length - most]);
+  }
+
+  /** In rising order. */
+  private long[] ofHolders(ToLongFunction<Report> field) {
+    return holders.stream()
+        .flatMap(name -> Stream.ofNullable(reportsByNode.get(name)))
+        .mapToLong(field)
+        .sorted()
+        .toArray();
   }
 
   private void reach(long seconds) {

@@ -6,7 +6,6 @@ import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.CutoffLog;
-import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
 import keystone.wire.history.HistoryCommand;
@@ -17,7 +16,6 @@ import keystone.wire.history.HistoryRequest;
 final class HistoryService {
   private static final Decisions NO_DECISIONS = new Decisions(List.of());
 
-  private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
   private final Deltas deltas;
@@ -25,14 +23,12 @@ final class HistoryService {
   private final Supplier<List<Integer>> lostPartitions;
 
   HistoryService(
-      Loop loop,
       DirectoryState state,
       Rounds rounds,
       Deltas deltas,
       ClusterClock clock,
       Supplier<List<Integer>> lostPartitions) {
     this.lostPartitions = lostPartitions;
-    this.loop = loop;
     this.state = state;
     this.rounds = rounds;
     this.deltas = deltas;
@@ -40,7 +36,7 @@ final class HistoryService {
   }
 
   void receive(Peer from, HistoryRequest request) {
-    if (clock.time().membersSeconds() == 0) {
+    if (clock.time().membersSeconds() == 0 || clock.awaitsVerdict()) {
       return;
     }
     ReplicatedLog.Completion answer =
@@ -54,8 +50,7 @@ final class HistoryService {
       rounds.afterConfirmation(answer);
     } else {
       rounds.proposeDated(() ->
-          new Command.ChangeHistory(
-              command, clock.bearOut(loop.epochMillis()), clock.membersNowSeconds()));
+          new Command.ChangeHistory(command, clock.historyMillis(), clock.membersNowSeconds()));
       rounds.afterNext(answer);
     }
   }
@@ -66,7 +61,7 @@ final class HistoryService {
         request.id(),
         state.version(),
         state.changedAt(),
-        clock.bearOut(loop.epochMillis()),
+        clock.historyMillis(),
         clock.time(),
         state.nextId(),
         state.history().state(),

@@ -110,7 +110,7 @@ public final class Leader implements Receiver {
     nodes =
         new NodeService(
             loop, state, rounds, deltas, logNotes, ticks, balancer, detector, slowMembers);
-    checkpoints = new HistoryService(loop, state, rounds, deltas, clock, nodes::lostPartitions);
+    checkpoints = new HistoryService(state, rounds, deltas, clock, nodes::lostPartitions);
     retentions = new Retentions(loop, state, rounds, clock);
     retentions.hear(retentionAges);
     stalledJobs = new StalledJobs(loop, state, balancer);

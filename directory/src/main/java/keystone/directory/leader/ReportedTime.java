@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 final class ReportedTime {
   /** Even the freshest report is in whole seconds, and a moment old. */
-  private static final long ROUGHNESS_MILLIS = 2_000;
+  static final long ROUGHNESS_MILLIS = 2_000;
 
   private long reportedMillis;
   private long freshestMillis;

@@ -1,0 +1,25 @@
+# A machine's sleep dated history early
+
+**Found by** the developer of [the fix for pauses](030-found-a-pause-dated-history-early.md) (a model), by reading.
+
+**How it showed.** A cluster under load was stopped 25 times, and libfaketime put its clocks on by 30 s each time, but not its monotonic ones. Then 15 epochs
+were dated 28 s before they were made. A restore to a time within the sleep would hold later writes.
+
+**Cause.** The leader holds its clock to the others' reports, as counted on by the monotonic clock, and a sleep stops that. Until most nodes had been heard
+again, the leap passed for a wrong clock. A new leader did the same if most members had ever slept, since their time follows no step.
+
+**Fix (A14).** A clock that gets ahead of the reports is in doubt until the nodes bear it out, or most have been heard over a second later, when the sockets have
+drained. Meanwhile the leader answers no request about history. After 1.5 s it dates by its own clock, since a late date gives no restore a later write.
+
+| Idea | Why not |
+|---|---|
+| Believe the clock at once, until the nodes refute it | One wrong clock would date a second of history late after each election. A restore would pass over that, or refuse its own clock |
+| Take a report as fresh if it names a later version | An idle cluster makes none, so the doubt would last |
+
+**Cost.** The archive, checkpoints and the feed wait for about a second when a leader's clock leaps wrongly, or one with a clock ahead is elected. After a
+real sleep they wait for a heartbeat. If most nodes are down, a wrong clock dates late until they return.
+
+**Not covered.** A machine that wakes with its clock still at the time of its sleep knows nothing of the gap until most nodes have been heard. That
+matters only if its member is still the leader then, and has committed a write first.
+
+**Tests.** Two more cases of `HistoryTimeTest`, with the broken rules A14b and A14c. The same 25 sleeps now date no epoch early.
