@@ -5,8 +5,8 @@ for 30 payments. Release 0.3.0 did the same.
 
 **Cause.** A query read all that was archived, which could be past its transaction's version. `db.cdc.current()` stayed at that version.
 
-**Fix.** A query ends at its transaction's version (D5), so the graph, the events and the cursor agree. Under `asOf` it still goes on, since a
-copy of the checkpoint follows from there.
+**Fix.** A query ends at its transaction's version (D5), so the graph, the events and the cursor agree. At first it still went on under `asOf`,
+where [the recipe went back too](030-found-the-cursor-went-back-at-a-checkpoint.md).
 
 **A first fix** moved `db.cdc.current()` along with the events read, to spare the cost below. Its tester then copied the graph in such a
 transaction, followed from that cursor, and missed ten writes. That was worse than the bug.

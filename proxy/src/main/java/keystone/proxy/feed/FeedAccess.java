@@ -18,7 +18,7 @@ import keystone.wire.history.HistoryState;
  * What a transaction reads the change feed through. Its methods block the fiber.
  *
  * @param version the one that the transaction reads
- * @param lastVersion no query gives a later event
+ * @param isOfCheckpoint whether that is a checkpoint's
  * @param checkpoint is run between steps of work. It may wait, or throw
  * @param charge takes bytes from the transaction's memory, or gives them back if they are negative
  * @param visibility gives what the user may see now, by a catalog's tokens
@@ -28,7 +28,7 @@ public record FeedAccess(
     ArchiveLinks links,
     Lifeline lifeline,
     long version,
-    long lastVersion,
+    boolean isOfCheckpoint,
     Runnable checkpoint,
     LongConsumer charge,
     long memoryLimitBytes,
@@ -58,6 +58,15 @@ public record FeedAccess(
         throw noHistory(ErrorCode.ARGUMENT);
       }
       lifeline.sleep(NodeAgent.HEARTBEAT_NANOS);
+    }
+  }
+
+  /** A query from there would give nothing, and the current cursor then lead back (D5). */
+  void requireNotPastCheckpoint(Cursor cursor) {
+    if (isOfCheckpoint && cursor.key().version() > version) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "The change identifier is later than the checkpoint that this transaction reads. Follow it in a transaction without asOf");
     }
   }
 

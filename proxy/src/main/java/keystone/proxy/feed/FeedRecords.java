@@ -40,13 +40,14 @@ final class FeedRecords implements AutoCloseable {
     wanted = new FeedRange(start.key(), firstPartition, lastPartition);
     through = start.key().passedVersion();
     directory = access.lookFrom(through);
+    access.requireNotPastCheckpoint(start);
     archive = new ArchiveReader(access.links(), access.lifeline(), () -> access.lookFrom(after));
   }
 
   /** Null at the end of the read (D5). */
   @Nullable FeedRecord next() {
     FeedRecord record = nextArchived();
-    return record == null || record.key().version() > access.lastVersion() ? null : record;
+    return record == null || record.key().version() > access.version() ? null : record;
   }
 
   /** Null once it has passed the transaction's version, and all that was archived by then. */

@@ -88,7 +88,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
         client.services().archive(),
         client.caller().lifeline(),
         attempt.snapshot().version(),
-        attempt.snapshot().isOfCheckpoint() ? Long.MAX_VALUE : attempt.snapshot().version(),
+        attempt.snapshot().isOfCheckpoint(),
         attempt::checkpoint,
         attempt::charge,
         attempt.memoryLimitBytes(),

@@ -312,6 +312,23 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void aQueryAtACheckpointEndsThereAndTakesNoLaterCursor() {
+    Map<String, Object> asOf = Map.of("asOf", "start");
+    String query = "CALL db.cdc.query('%s') YIELD event RETURN event.labels";
+    run("CREATE (:B)");
+    run("CALL keystone.checkpoint('start')");
+    run("CREATE (:C)");
+    assertThat(events("[]", "event.labels")).isEqualTo("[[B]][[C]]");
+    String then = with(asOf, "CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+    String now = run("CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+
+    assertThat(with(asOf, query.formatted(from))).isEqualTo("[[B]]");
+    assertThat(with(asOf, query.formatted(then))).isEmpty();
+    assertThatThrownBy(() -> with(asOf, query.formatted(now)))
+        .hasMessageContaining("later than the checkpoint");
+  }
+
+  @Test
   void shardsShareOutTheEventsOfALargeDeleteAndOutliveARestart() {
     run("MATCH (a:A {id: 2}) UNWIND range(1, 60) AS i CREATE (a)-[:F {i: i}]->(:B {i: i})");
     run("MATCH (b:B) DETACH DELETE b");
