@@ -11,10 +11,17 @@ chosen. Releasing them sooner would break that promise, so purges now leave time
 **Cost.** By arithmetic, a written partition is rewritten every 2.7 days in place of 3.5, which is 28% more uploads for purges. With the longest
 `--history` it is 3.5 times as often.
 
-**What stays.** Each further restore in place starts the 30 hours again. No fixed share covers any number of them, so one of the two promises must
-give way there. A record of last labels that meets a restore in place can also be late.
+**What stays.** Each further restore in place starts the 30 hours again. The two promises then contradict each other. Restore the
+same first cluster in place every 29 hours: each time its history must stay for 30 more, and that history holds what was deleted during it. A record of
+last labels that meets a restore in place can also be late. Three ways out were weighed for the milder case, in which each restore is of the latest cluster:
 
-**Test.** `ErasureDeadlineTest`, which checks the sum. The late case was not run on real processes.
+| Idea | Why not |
+|---|---|
+| Release the inheritance 30 hours after the *first* restore | Tried in the simulator, by logging the release at that time. The first cluster's history went, but so did the second's, after a third of its stay. That loses data in the midst of a disaster |
+| Release each cluster by itself | The directory logs one release for all, and nodes are sent one list, so it needs new formats. And the second cluster's checkpoints name objects in the first's folders, which no manifest of the third protects |
+| Delete only the first cluster's descriptions and archive on time | The deleted rows are in its segments too |
+
+**Tests.** `ErasureDeadlineTest` checks the sum. `RepeatedRestoresTest` shows the late case, and is expected to fail. That was not run on real processes.
 
 ## Members' logs
 

@@ -69,6 +69,10 @@ final class Site {
   private int commands;
 
   Site(Estate estate, long seed, MemoryBlobStore bucket) {
+    this(estate, seed, bucket, SETTINGS.history());
+  }
+
+  Site(Estate estate, long seed, MemoryBlobStore bucket, HistorySettings history) {
     this.estate = estate;
     this.bucket = bucket;
     simulation = estate.newSimulation(seed);
@@ -76,7 +80,7 @@ final class Site {
         new SimCluster(
             simulation,
             new Scenario(3, 0, PARTITIONS, 1, false, List.of()),
-            SETTINGS,
+            SETTINGS.with(history),
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.useBucket(bucket);
