@@ -18,6 +18,6 @@ An open transaction from during the rebuild was suspected of the same wrong look
 ready checkpoints from after the rebuild. It now drops a ready one only if it saw a later version before its last step, and nothing at level 2.
 
 **Limits.** Dropping is a decision of the directory, and so needs format level 2. Before that the command does it just after its last step, unless it is killed
-there. A checkpoint that 0.3.0 has spoilt stays so until it ends, since nothing records when a rebuild ran.
+there. Such a checkpoint, and one that 0.3.0 has spoilt, is [read without its entries](030-found-spoilt-checkpoints-missed-vertices.md).
 
 **Tests.** Six cases of `RebuildHistoryTest` failed before. The broken rules are Q5d and Q3t.

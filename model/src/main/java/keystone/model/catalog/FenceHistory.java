@@ -81,6 +81,11 @@ public record FenceHistory(List<Rise> rises) {
     return new FenceHistory(others);
   }
 
+  /** If so, no rise since this fence version has concerned every write. */
+  boolean reachesBackTo(long fenceVersion) {
+    return !rises.isEmpty() && rises.getFirst().fromVersion <= fenceVersion;
+  }
+
   /** The rises that may concern what was planned under this fence version. */
   public Stream<Rise> since(long fenceVersion) {
     return rises.stream().filter(rise -> rise.fromVersion >= fenceVersion);
@@ -92,8 +97,7 @@ public record FenceHistory(List<Rise> rises) {
    * @param mayWrite tells of a digest whether they may be to what it stands for
    */
   public boolean letsPass(long fenceVersion, WriteScope writes, LongPredicate mayWrite) {
-    return !rises.isEmpty()
-        && rises.getFirst().fromVersion <= fenceVersion
+    return reachesBackTo(fenceVersion)
         && since(fenceVersion)
             .noneMatch(
                 rise -> rise.scope.meets(writes) || rise.digests.stream().anyMatch(mayWrite::test));

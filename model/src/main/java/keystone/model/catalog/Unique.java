@@ -44,7 +44,9 @@ public record Unique(
     /** As BUILDING, for a transaction that has yet to commit. Users do not see it (U8). */
     TENTATIVE,
     /** As BUILDING, for one that held until a rebuild. No write may take a value meanwhile (Q5). */
-    RESTORING
+    RESTORING,
+    /** As READY, at a checkpoint whose entries may not fit its rows (K5). It is never stored. */
+    DOUBTED
   }
 
   /** One that makes vertices unique. */
@@ -78,9 +80,14 @@ public record Unique(
     return (type.onEdges() ? catalog.types() : catalog.labels()).name(label);
   }
 
-  /** Whether its entries name vertices. */
+  /** Whether it has entries that a read may go by. */
+  public boolean findsElements() {
+    return type.hasEntries() && state != State.DOUBTED;
+  }
+
+  /** Whether those name vertices. */
   public boolean findsVertices() {
-    return type.hasEntries() && !type.onEdges();
+    return findsElements() && !type.onEdges();
   }
 
   /** Whether it leaves no room for such another. */
@@ -105,7 +112,7 @@ public record Unique(
   }
 
   public boolean isReady() {
-    return state == State.READY;
+    return state == State.READY || state == State.DOUBTED;
   }
 
   /** Whether it has been ready, so that users rely on it even if it is being built again. */

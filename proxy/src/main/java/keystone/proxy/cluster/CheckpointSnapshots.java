@@ -10,6 +10,7 @@ import keystone.directory.client.ReadVersion;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.DoubtedEntries;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.Checkpoint;
@@ -26,9 +27,9 @@ public final class CheckpointSnapshots {
 
   /** It needs no decisions, since every partition has been flushed past its version. */
   public Snapshot open(String name, Lifeline lifeline) {
-    // This brings today's rights and routing.
-    directory.awaitSnapshot(lifeline).release();
     HistoryState state = directory.askHistory(HistoryClient::look, lifeline).state();
+    // This brings today's catalog and routing, from no earlier than that state.
+    directory.awaitSnapshot(lifeline).release();
     Checkpoint checkpoint = state.named(name).orElseThrow(() -> missing(name));
     if (!checkpoint.isReady()) {
       throw new KeystoneException(
@@ -47,6 +48,7 @@ public final class CheckpointSnapshots {
       catalogs.put(checkpoint.version(), catalog);
     }
     ClusterImage today = directory.latestImage();
+    catalog = DoubtedEntries.forReading(catalog, today.catalog());
     ReadVersion version =
         new ReadVersion(
             checkpoint.version(),

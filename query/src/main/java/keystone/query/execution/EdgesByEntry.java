@@ -46,7 +46,7 @@ public final class EdgesByEntry implements Read {
         .map(UniqueCover::unique)
         .filter(unique ->
             unique.isReady()
-                && unique.type().hasEntries()
+                && unique.findsElements()
                 && unique.properties().stream().allMatch(listed::test))
         .findFirst()
         .orElse(null);

@@ -53,6 +53,45 @@ final class RebuildHistoryTest extends RebuildFixture {
 
   @Test
   @Tag("first-level")
+  void oneThatAKilledCommandLeavesMissesNoUniqueValue() {
+    String missed = "MATCH (a:A) OPTIONAL MATCH (b:A {u: a.id}) RETURN count(a) - count(b)";
+    String edgesMissed =
+        "MATCH ()-[e:F]->() WITH e.n AS n OPTIONAL MATCH ()-[f:F {n: n}]->() RETURN count(n) - count(f)";
+    run("CREATE CONSTRAINT n FOR ()-[f:F]-() REQUIRE f.n IS UNIQUE");
+    simulation.runFor(Duration.ofSeconds(5));
+    isLost = (_, message) -> message instanceof ShardOrder;
+    run(ADD.formatted(40, 99));
+    run("MATCH (a:A) CREATE (a)-[:F {n: a.id}]->(a)");
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+    Rebuild rebuild = newRebuild();
+    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
+    await(() -> Fiber.await(directory().apply(new HistoryCommand.Take("during", 600))));
+    // A plan that the proxy has made under the checkpoint's catalog must not serve there.
+    run("EXPLAIN " + missed);
+    isLost =
+        (from, message) ->
+            from.equals("operator")
+                && message instanceof HistoryRequest request
+                && request.command() instanceof HistoryCommand.Drop;
+    var _ =
+        Fiber.submit(
+            operator,
+            () -> {
+              rebuild.apply(plan);
+              return true;
+            });
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(runAt("during", missed)).isEqualTo("[0]");
+    assertThat(runAt("during", edgesMissed)).isEqualTo("[0]");
+    assertThat(runAt("during", "MATCH (a:A) USING INDEX a:A(u) WHERE a.u = 7 RETURN a.id"))
+        .isEqualTo("[7]");
+    assertThat(runAt("during", "SHOW CONSTRAINTS YIELD name WHERE name = 'u'")).isEqualTo("[u]");
+  }
+
+  @Test
+  @Tag("first-level")
   void aCommandThatHearsLateOfItsSuccessKeepsLaterCheckpoints() {
     loseDisks(victims);
     Rebuild rebuild = newRebuild();
@@ -175,6 +214,20 @@ final class RebuildHistoryTest extends RebuildFixture {
     assertThat(run("CALL keystone.checkpoints() YIELD name"))
         .contains("early")
         .doesNotContain("during");
+  }
+
+  private String runAt(String checkpoint, String statement) {
+    Statements proxy = proxies.getFirst();
+    TransactionOptions asOf = new TransactionOptions(true, 0, Map.of("asOf", checkpoint));
+    return simulation.await(
+        Fiber.submit(
+            proxy.process(),
+            () -> {
+              try (Transaction open = proxy.database().begin(asOf)) {
+                return CalmCluster.autoCommit(open, statement, Map.of());
+              }
+            }),
+        LIMIT);
   }
 
   private void takeBucket() {
