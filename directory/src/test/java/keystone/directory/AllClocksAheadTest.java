@@ -12,6 +12,7 @@ import keystone.model.catalog.Retention;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,7 +112,7 @@ final class AllClocksAheadTest {
   @Test
   void aLateRetentionWithLongStepsLosesNothingWhenTheMembersRestart() {
     Retention ofADay = Retention.declared(86_400, Retention.Unit.SECONDS, trueSeconds() - 3_600);
-    submit(new SessionCommand.SetRetention(1, 0, ofADay));
+    submit(new TimeCommand.SetRetention(1, 0, ofADay));
     cluster.runMillis(130_000);
     long lagSeconds = reportedLagSeconds();
     restartMembers(0);
@@ -181,7 +182,7 @@ final class AllClocksAheadTest {
 
   private void declare(int type, long nowSeconds) {
     Retention retention = Retention.declared(KEPT_SECONDS, Retention.Unit.SECONDS, nowSeconds);
-    submit(new SessionCommand.SetRetention(type, 0, retention));
+    submit(new TimeCommand.SetRetention(type, 0, retention));
   }
 
   private void submit(SessionCommand command) {

@@ -19,6 +19,7 @@ import keystone.model.catalog.Retention;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -140,19 +141,19 @@ final class RetentionTest {
   void statusSaysWhatOneKeepsUntilItIsSetAgain() {
     Retention.Unit unit = Retention.Unit.MILLISECONDS;
     Retention stopped = Retention.stopped(KEPT_SECONDS, unit, Retention.Rules.DEFAULT);
-    submit(new SessionCommand.SetRetention(0, 0, stopped)).orThrow();
+    submit(new TimeCommand.SetRetention(0, 0, stopped)).orThrow();
     cluster.runMillis(5_000);
     assertThat(cluster.status().stalledJobs()).singleElement(STRING).contains("is stopped");
 
     Retention current = Retention.declared(KEPT_SECONDS, unit, trueSeconds());
     Retention earlier = current.with(Retention.Rules.ofEarlierReleases(false));
-    submit(new SessionCommand.SetRetention(0, 0, earlier)).orThrow();
+    submit(new TimeCommand.SetRetention(0, 0, earlier)).orThrow();
     cluster.runMillis(5_000);
     assertThat(cluster.status().stalledJobs())
         .singleElement(STRING)
         .contains("whole floats, floats with a fraction, localdatetimes, dates", "milliseconds");
 
-    submit(new SessionCommand.SetRetention(0, 0, current)).orThrow();
+    submit(new TimeCommand.SetRetention(0, 0, current)).orThrow();
     cluster.runMillis(5_000);
     assertThat(cluster.status().stalledJobs()).isEmpty();
   }
@@ -190,15 +191,15 @@ final class RetentionTest {
   @Test
   void whatHasExpiredStaysSo() {
     assertOnTime();
-    submit(new SessionCommand.SetRetention(0, 0, null));
+    submit(new TimeCommand.SetRetention(0, 0, null));
     Expiry last = expiry();
-    submit(new SessionCommand.Expire(new Expiry(0, 0, 5, 5)));
-    submit(new SessionCommand.SetTimeProperty(0, 0, 7)).orThrow();
+    submit(new TimeCommand.Expire(new Expiry(0, 0, 5, 5)));
+    submit(new TimeCommand.SetTimeProperty(0, 0, 7)).orThrow();
     for (SessionCommand other :
         List.of(
-            new SessionCommand.SetTimeProperty(0, 1),
-            new SessionCommand.SetTimeProperty(0, Catalog.UNKNOWN),
-            new SessionCommand.Expire(new Expiry(0, 1, 5, 5)))) {
+            new TimeCommand.SetTimeProperty(0, 1),
+            new TimeCommand.SetTimeProperty(0, Catalog.UNKNOWN),
+            new TimeCommand.Expire(new Expiry(0, 1, 5, 5)))) {
       assertThat(submit(other).error()).isEqualTo(ErrorCode.ARGUMENT);
     }
     cluster.runMillis(5_000);
@@ -248,7 +249,7 @@ final class RetentionTest {
 
   private void declareAt(long nowSeconds) {
     Retention retention = Retention.declared(KEPT_SECONDS, Retention.Unit.MILLISECONDS, nowSeconds);
-    submit(new SessionCommand.SetRetention(0, 0, retention)).orThrow();
+    submit(new TimeCommand.SetRetention(0, 0, retention)).orThrow();
   }
 
   private CommandResult submit(SessionCommand command) {

@@ -16,7 +16,9 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import keystone.wire.Address;
+import keystone.wire.directory.AccountChange;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
 import keystone.wire.directory.PartitionRequest;
@@ -168,7 +170,7 @@ final class SessionTest {
 
   @Test
   void anIndexIsReadyOnlyOnceEveryPartitionHasBuiltIt() {
-    SessionCommand create = new SessionCommand.CreateIndex("by_risk", false, 0, List.of(0));
+    SessionCommand create = new IndexCommand.CreateIndex("by_risk", false, 0, List.of(0));
     int id = (int) submit(writer, create).orThrow().value();
     assertThat(submit(reader, create).error()).isEqualTo(ErrorCode.SCHEMA_RULE_EXISTS);
 
@@ -178,16 +180,16 @@ final class SessionTest {
       assertThat(read(reader).image().catalog().indexes().getFirst().populationPercent())
           .isEqualTo(25 * (partition + 1));
     }
-    assertThat(submit(writer, new SessionCommand.DropIndex("by_risk")).value()).isEqualTo(id);
+    assertThat(submit(writer, new IndexCommand.DropIndex("by_risk")).value()).isEqualTo(id);
     assertThat(submit(writer, create).value()).isGreaterThan(id);
   }
 
   @Test
   void namesAreSentOnlyToAProcessThatLacksSome() {
     submit(writer, new SessionCommand.MakeTokens(List.of("Account"), List.of(), List.of("risk")));
-    submit(writer, new SessionCommand.CreateIndex("by_risk", false, 1, List.of(0))).orThrow();
+    submit(writer, new IndexCommand.CreateIndex("by_risk", false, 1, List.of(0))).orThrow();
     Catalog before = read(reader).image().catalog();
-    submit(writer, new SessionCommand.DropIndex("by_risk")).orThrow();
+    submit(writer, new IndexCommand.DropIndex("by_risk")).orThrow();
     Catalog after = read(reader).image().catalog();
 
     assertThat(before.labels().name(1)).isEqualTo("Account");
@@ -214,7 +216,7 @@ final class SessionTest {
   void aTeamsNamesAreCountedAgainstItsOwnQuota() {
     for (String name : List.of("a", "b")) {
       User user = new User(name, name, "", List.of("admin"));
-      submit(writer, new SessionCommand.ReplaceUser(name, null, user)).orThrow();
+      submit(writer, new AccountChange.ReplaceUser(name, null, user)).orThrow();
     }
     Team seen = read(writer).image().catalog().teams().getFirst();
     List<String> names = IntStream.range(0, 2000).mapToObj(i -> "p" + i).toList();
@@ -223,7 +225,7 @@ final class SessionTest {
     submit(writer, properties("b", List.of("p0", "theirs"))).orThrow();
 
     Team raised = new Team(seen.id(), "a", seen.share(), 0, 0, 0, 2001, 0);
-    submit(writer, new SessionCommand.ReplaceTeam(seen, raised)).orThrow();
+    submit(writer, new AccountChange.ReplaceTeam(seen, raised)).orThrow();
     submit(writer, properties("a", List.of("more"))).orThrow();
     assertThat(read(writer).image().catalog().teams())
         .extracting(Team::namesUsed)

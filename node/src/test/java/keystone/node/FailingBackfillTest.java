@@ -17,6 +17,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.store.manifest.BucketLayout;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.storage.NodeStatus;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ final class FailingBackfillTest {
     cluster.settle();
     client.submit(new SessionCommand.MakeTokens(List.of("A", "B"), List.of(), List.of("p", "q")));
     write(4_000);
-    client.submit(new SessionCommand.CreateIndex("i", false, 1, List.of(0)));
+    client.submit(new IndexCommand.CreateIndex("i", false, 1, List.of(0)));
     cluster.runFor(70_000);
     assertThat(work().trouble().orElse("")).contains("index build of partition 0");
     long before = work().merges();

@@ -14,6 +14,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.store.manifest.Manifest;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,7 @@ final class LongPurgeTest {
 
   @Test
   void anIndexIsBuiltMeanwhileAndThenCoversItsOutput() {
-    client.submit(new SessionCommand.CreateIndex("i", false, 1, List.of(0)));
+    client.submit(new IndexCommand.CreateIndex("i", false, 1, List.of(0)));
     cluster.runFor(5_000);
     assertThat(cluster.image().catalog().indexes().getFirst().ready()).isTrue();
 

@@ -20,6 +20,8 @@ import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
 import keystone.proxy.schema.UniqueBuilds;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * Gives a cluster an export's schema (U8). Its constraints are tentative while the rows are
@@ -48,7 +50,7 @@ final class SchemaImport implements ImportSchema {
   public void prepare() {
     try {
       planner.defineNames(target);
-      for (SessionCommand.DeclareUnique unique : awaitTurn().constraints()) {
+      for (UniqueCommand.DeclareUnique unique : awaitTurn().constraints()) {
         Polling polling = new Polling();
         while (!tryToBuild(unique)) {
           polling.pause();
@@ -127,7 +129,7 @@ final class SchemaImport implements ImportSchema {
     }
   }
 
-  private boolean tryToBuild(SessionCommand.DeclareUnique unique) {
+  private boolean tryToBuild(UniqueCommand.DeclareUnique unique) {
     try {
       int id = session.call(cluster -> UniqueBuilds.forCommand(cluster).buildTentatively(unique));
       madeIds.add(id);
@@ -156,7 +158,7 @@ final class SchemaImport implements ImportSchema {
       Unique held = catalog.unique(id);
       // One that has been lost fails the command. One that a client has made too is left out.
       if (held == null || plan.hasLike(held)) {
-        changes.add(new SessionCommand.PublishUnique(id));
+        changes.add(new UniqueCommand.PublishUnique(id));
       }
     }
     int constraints = changes.size();
@@ -170,7 +172,7 @@ final class SchemaImport implements ImportSchema {
                   constraints,
                   plan.indexes().size(),
                   plan.settings().stream()
-                      .filter(SessionCommand.SetTimeProperty.class::isInstance)
+                      .filter(TimeCommand.SetTimeProperty.class::isInstance)
                       .count()));
     }
     plan.notes().forEach(progress::note);

@@ -16,7 +16,10 @@ import keystone.model.catalog.Index;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * Works out what a cluster lacks of an export's schema. What it has already stays as it is.
@@ -32,7 +35,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
    * @param notes what to tell the user once it has been
    */
   record Plan(
-      List<SessionCommand.DeclareUnique> constraints,
+      List<UniqueCommand.DeclareUnique> constraints,
       List<SessionCommand> indexes,
       List<SessionCommand> settings,
       List<String> notes) {
@@ -43,7 +46,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
     Optional<String> nameOfLike(Unique other) {
       return constraints.stream()
           .filter(each -> other.isLike(each.type(), each.label(), each.properties()))
-          .map(SessionCommand.DeclareUnique::name)
+          .map(UniqueCommand.DeclareUnique::name)
           .findFirst();
     }
   }
@@ -94,7 +97,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
             .findAny();
     String name = nameFor(exported.name(), equal, taken, plan);
     if (equal.isEmpty()) {
-      plan.constraints.add(new SessionCommand.DeclareUnique(name, type, subject, properties, true));
+      plan.constraints.add(new UniqueCommand.DeclareUnique(name, type, subject, properties, true));
     }
   }
 
@@ -116,7 +119,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
               .map((onEdges ? catalog.types() : catalog.labels())::token)
               .toList();
       plan.indexes.add(
-          new SessionCommand.CreateIndex(name, exported.type(), onEdges, subjects, properties));
+          new IndexCommand.CreateIndex(name, exported.type(), onEdges, subjects, properties));
     }
   }
 
@@ -126,8 +129,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
     int property = catalog.properties().token(name);
     TimeProperty own = catalog.time(type);
     if (own == null) {
-      plan.settings.add(
-          new SessionCommand.SetTimeProperty(type, property, exported.recentWindow()));
+      plan.settings.add(new TimeCommand.SetTimeProperty(type, property, exported.recentWindow()));
     } else if (own.property() != property) {
       plan.notes.add(
           "%s keeps its time property %s. The export's is %s, and that is not applied, nor any retention."
@@ -140,7 +142,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
     }
     Retention kept = own == null ? null : own.retention();
     if (kept == null) {
-      plan.settings.add(new SessionCommand.SetRetention(type, property, retention));
+      plan.settings.add(new TimeCommand.SetRetention(type, property, retention));
     }
     plan.notes.add(
         Objects.requireNonNullElse(kept, retention).equals(retention)

@@ -19,6 +19,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
 import keystone.runtime.Loop;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
@@ -26,6 +27,7 @@ import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.TickReply;
+import keystone.wire.directory.UniqueCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -284,7 +286,7 @@ final class Outbox {
           submitted.command instanceof SessionCommand.Setting
               || submitted.command instanceof SessionCommand.ChangeCatalog
               || submitted.command instanceof SessionCommand.DeclareKey
-              || submitted.command instanceof SessionCommand.DeclareUnique
+              || submitted.command instanceof UniqueCommand.DeclareUnique
               || submitted.command instanceof SessionCommand.DropKey;
       if (cannotRepeat && !known) {
         submitted.done.accept(
@@ -305,7 +307,7 @@ final class Outbox {
   }
 
   private void list(Listing written) {
-    commands.add(new Submitted(new SessionCommand.ListValues(written), _ -> {}));
+    commands.add(new Submitted(new IndexCommand.ListValues(written), _ -> {}));
   }
 
   private static void decide(Commit commit, KnownDecisions decisions, CommitOutcome otherwise) {

@@ -19,7 +19,9 @@ import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.User;
 import keystone.wire.directory.Accounts;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,7 +230,7 @@ final class CatalogEditor {
     return uniques;
   }
 
-  void declareUnique(int id, SessionCommand.DeclareUnique unique, long session) {
+  void declareUnique(int id, UniqueCommand.DeclareUnique unique, long session) {
     // A tentative one may take the name of one that its transaction drops.
     if (!unique.tentative()) {
       requireFreeName(unique.name());
@@ -241,7 +243,7 @@ final class CatalogEditor {
   }
 
   /** Its parts take the ids from this one on. */
-  void createIndex(int firstId, SessionCommand.CreateIndex index) {
+  void createIndex(int firstId, IndexCommand.CreateIndex index) {
     for (Index other : indexes) {
       if (other.isLike(index.type().kind(), index.onEdges(), index.properties())
           && Set.copyOf(other.declaredOn(indexes, properties))

@@ -1,7 +1,10 @@
 package keystone.directory.state;
 
 import keystone.model.catalog.Catalog;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * What a transaction's changes of the schema and of expiry would make of a catalog, by the rules
@@ -16,17 +19,17 @@ public final class CatalogPreview {
     switch (change) {
       case SessionCommand.DeclareKey declare -> editor.addKey(declare.key());
       case SessionCommand.DropKey drop -> editor.removeKey(drop.label());
-      case SessionCommand.DeclareUnique unique -> {
+      case UniqueCommand.DeclareUnique unique -> {
         editor.requireFreeName(unique.name());
         editor.uniques().assume(newId, unique);
       }
-      case SessionCommand.DropUnique drop -> editor.uniques().drop(drop);
-      case SessionCommand.CreateIndex index -> editor.createIndex(newId, index);
+      case UniqueCommand.DropUnique drop -> editor.uniques().drop(drop);
+      case IndexCommand.CreateIndex index -> editor.createIndex(newId, index);
       case SessionCommand.SetFeed set -> editor.setFeed(set.mode());
-      case SessionCommand.DropIndex drop -> editor.dropIndex(drop.name());
-      case SessionCommand.SetTimeProperty time -> editor.times().set(time);
-      case SessionCommand.SetRetention set -> editor.times().setRetention(set);
-      case SessionCommand.Expire set -> editor.times().expire(set.expiry());
+      case IndexCommand.DropIndex drop -> editor.dropIndex(drop.name());
+      case TimeCommand.SetTimeProperty time -> editor.times().set(time);
+      case TimeCommand.SetRetention set -> editor.times().setRetention(set);
+      case TimeCommand.Expire set -> editor.times().expire(set.expiry());
       case SessionCommand.OpenFence fence -> editor.open(fence);
       case SessionCommand.Requirement _ -> {}
       default -> throw new IllegalArgumentException("a transaction cannot make " + change);

@@ -12,8 +12,11 @@ import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
+import keystone.wire.directory.UniqueCommand;
 import keystone.wire.history.HistoryCommand;
 
 /** The catalog, with its counters and what is listed beside it for its indexes. */
@@ -83,7 +86,7 @@ final class CatalogTable {
   /** Throws if the setting has been overtaken (C4). */
   void noteSetting(long seenVersion, SessionCommand setting) {
     // Cutoffs only rise, so the order of two does not matter.
-    boolean overwrites = has(Level.SECOND) && !(setting instanceof SessionCommand.Expire);
+    boolean overwrites = has(Level.SECOND) && !(setting instanceof TimeCommand.Expire);
     (overwrites ? settingsBeforeCommand : settingsBeforeEntry)
         .requireNoneSince(seenVersion, setting);
     settings = has(Level.SECOND) ? settings.with(setting, version) : SettingVersions.ofAll(version);
@@ -97,7 +100,7 @@ final class CatalogTable {
   }
 
   /** Returns the id of its last part. */
-  int createIndex(SessionCommand.CreateIndex index) {
+  int createIndex(IndexCommand.CreateIndex index) {
     edit(editor -> editor.createIndex(lastIndexId + 1, index));
     lastIndexId += index.labelsOrTypes().size();
     int id = lastIndexId;
@@ -118,7 +121,7 @@ final class CatalogTable {
   }
 
   /** Returns its id. */
-  int declareUnique(SessionCommand.DeclareUnique unique, long session) {
+  int declareUnique(UniqueCommand.DeclareUnique unique, long session) {
     edit(editor -> editor.declareUnique(lastIndexId + 1, unique, session));
     return ++lastIndexId;
   }
@@ -136,7 +139,7 @@ final class CatalogTable {
   }
 
   /** A filter that is left from an earlier declaration lacks the outliers made since. */
-  void setCommonValue(SessionCommand.SetCommonValue set) {
+  void setCommonValue(IndexCommand.SetCommonValue set) {
     Catalog before = catalog;
     edit(editor -> editor.setCommonValue(set.index(), set.common()));
     if (!catalog.equals(before)) {

@@ -5,10 +5,14 @@ import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.Level;
+import keystone.wire.directory.AccountChange;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
+import keystone.wire.directory.TimeCommand;
+import keystone.wire.directory.UniqueCommand;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the commits and commands that a proxy's session has sent. */
@@ -83,20 +87,16 @@ record SessionCommands(
             catalog.edit(editor -> editor.declareKey(fence, key, state.has(Level.SECOND)));
         case SessionCommand.DropKey(long fence, int label) ->
             catalog.edit(editor -> editor.dropKey(fence, label));
-        case SessionCommand.SetTimeProperty time ->
-            catalog.edit(editor -> editor.times().set(time));
-        case SessionCommand.SetRetention set ->
+        case TimeCommand.SetTimeProperty time -> catalog.edit(editor -> editor.times().set(time));
+        case TimeCommand.SetRetention set ->
             catalog.edit(editor -> editor.times().setRetention(set));
-        case SessionCommand.Expire set ->
-            catalog.edit(editor -> editor.times().expire(set.expiry()));
+        case TimeCommand.Expire set -> catalog.edit(editor -> editor.times().expire(set.expiry()));
         case SessionCommand.SetFeed set -> catalog.edit(editor -> editor.setFeed(set.mode()));
-        case SessionCommand.SetCommonValue set -> catalog.setCommonValue(set);
-        case SessionCommand.ListOutliers(Listing listed) ->
+        case IndexCommand.SetCommonValue set -> catalog.setCommonValue(set);
+        case IndexCommand.ListOutliers(Listing listed) ->
             catalog.outliers.add(state.version(), listed);
-        case SessionCommand.ListValues(Listing listed) ->
-            catalog.values.add(state.version(), listed);
-        case SessionCommand.AccountChange one ->
-            catalog.edit(editor -> editor.accounts().applyOrRepeat(one));
+        case IndexCommand.ListValues(Listing listed) -> catalog.values.add(state.version(), listed);
+        case AccountChange one -> catalog.edit(editor -> editor.accounts().applyOrRepeat(one));
         case SessionCommand.ChangeCatalog all -> {
           TiedCommits.decide(
               all,
@@ -106,7 +106,7 @@ record SessionCommands(
               () -> catalog.allOrNone(() -> runEach(sender, all)));
           value = catalog.lastIndexId;
         }
-        case SessionCommand.PublishUnique(int id) ->
+        case UniqueCommand.PublishUnique(int id) ->
             catalog.edit(editor -> editor.publishUnique(id));
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
@@ -117,17 +117,17 @@ record SessionCommands(
           ids.skipTo(adoption.firstId());
           value = session;
         }
-        case SessionCommand.CreateIndex index -> value = catalog.createIndex(index);
-        case SessionCommand.DeclareUnique unique -> value = catalog.declareUnique(unique, session);
-        case SessionCommand.DropUnique drop ->
+        case IndexCommand.CreateIndex index -> value = catalog.createIndex(index);
+        case UniqueCommand.DeclareUnique unique -> value = catalog.declareUnique(unique, session);
+        case UniqueCommand.DropUnique drop ->
             value = catalog.editUniques(uniques -> uniques.drop(drop));
-        case SessionCommand.AssignUnique turn ->
+        case UniqueCommand.AssignUnique turn ->
             value = catalog.editUniques(uniques -> uniques.assign(turn, session));
-        case SessionCommand.MarkSlices step ->
+        case UniqueCommand.MarkSlices step ->
             value = catalog.editUniques(uniques -> uniques.mark(step, session));
-        case SessionCommand.AdvanceUnique step ->
+        case UniqueCommand.AdvanceUnique step ->
             value = catalog.editUniques(uniques -> uniques.advance(step));
-        case SessionCommand.DropIndex(String name) -> value = catalog.dropIndex(name);
+        case IndexCommand.DropIndex(String name) -> value = catalog.dropIndex(name);
       }
       return new CommandResult(state.version(), value, null, "");
     } catch (KeystoneException refused) {
@@ -138,10 +138,10 @@ record SessionCommands(
   private void runEach(Session sender, SessionCommand.ChangeCatalog all) {
     catalog.edit(editor -> all.accountChanges().forEach(editor.accounts()::apply));
     for (SessionCommand change : all.changes()) {
-      if (!(change instanceof SessionCommand.AccountChange)
+      if (!(change instanceof AccountChange)
           && run(sender, change).orThrow().value() == 0
-          && (change instanceof SessionCommand.DropIndex
-              || change instanceof SessionCommand.DropUnique)) {
+          && (change instanceof IndexCommand.DropIndex
+              || change instanceof UniqueCommand.DropUnique)) {
         throw new KeystoneException(
             ErrorCode.CONFLICT, "Someone else has just dropped that index or constraint");
       }

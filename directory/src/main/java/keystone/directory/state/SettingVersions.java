@@ -8,6 +8,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 
 /**
  * When a setting of each edge type, and of the feed, was last made, even if it changed nothing
@@ -38,9 +39,9 @@ record SettingVersions(long ofAny, Map<Integer, Long> byType) {
 
   private static int typeOf(SessionCommand setting) {
     return switch (setting) {
-      case SessionCommand.SetTimeProperty time -> time.type();
-      case SessionCommand.SetRetention retention -> retention.type();
-      case SessionCommand.Expire cutoff -> cutoff.expiry().type();
+      case TimeCommand.SetTimeProperty time -> time.type();
+      case TimeCommand.SetRetention retention -> retention.type();
+      case TimeCommand.Expire cutoff -> cutoff.expiry().type();
       default -> FEED;
     };
   }

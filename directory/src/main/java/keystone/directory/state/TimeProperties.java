@@ -11,7 +11,7 @@ import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 
 /**
  * Edits the time properties of a catalog, with their retentions and cutoffs. Merges drop what has
@@ -32,7 +32,7 @@ final class TimeProperties {
     return List.copyOf(times);
   }
 
-  void set(SessionCommand.SetTimeProperty set) {
+  void set(TimeCommand.SetTimeProperty set) {
     TimeProperty time = old.time(set.type());
     TimeProperty next = new TimeProperty(set.type(), set.property(), set.recentWindow());
     if (time != null && (time.retention() != null || !time.cutoffs().equals(Cutoffs.NONE))) {
@@ -41,7 +41,7 @@ final class TimeProperties {
     put(next);
   }
 
-  void setRetention(SessionCommand.SetRetention set) {
+  void setRetention(TimeCommand.SetRetention set) {
     TimeProperty time = old.timeToExpireBy(set.type(), set.property());
     put(time.with(set.retention(), time.cutoffs()));
   }

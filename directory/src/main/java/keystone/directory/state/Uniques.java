@@ -22,7 +22,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /** The unique constraints of a catalog that is being edited. */
 final class Uniques {
@@ -53,7 +53,7 @@ final class Uniques {
                     .anyMatch(unique -> !unique.type().onEdges() && unique.label() == label));
   }
 
-  void declare(int id, SessionCommand.DeclareUnique declared, long session) {
+  void declare(int id, UniqueCommand.DeclareUnique declared, long session) {
     Unique unique =
         make(
             id,
@@ -95,7 +95,7 @@ final class Uniques {
   }
 
   /** Adds one as it will be once its build has ended, for a preview. */
-  void assume(int id, SessionCommand.DeclareUnique declared) {
+  void assume(int id, UniqueCommand.DeclareUnique declared) {
     all.add(make(id, declared, Unique.State.READY, Unique.NO_WORKER));
   }
 
@@ -111,7 +111,7 @@ final class Uniques {
     return unique;
   }
 
-  void drop(SessionCommand.DropUnique drop) {
+  void drop(UniqueCommand.DropUnique drop) {
     change(
         drop.id(),
         unique ->
@@ -120,7 +120,7 @@ final class Uniques {
                 : unique.entering(Unique.State.DROPPING));
   }
 
-  void assign(SessionCommand.AssignUnique turn, long session) {
+  void assign(UniqueCommand.AssignUnique turn, long session) {
     change(
         turn.id(),
         unique ->
@@ -129,7 +129,7 @@ final class Uniques {
                 : unique);
   }
 
-  void mark(SessionCommand.MarkSlices range, long session) {
+  void mark(UniqueCommand.MarkSlices range, long session) {
     Unique unique = old.unique(range.id());
     if (unique == null || unique.state() != range.state()) {
       return;
@@ -147,7 +147,7 @@ final class Uniques {
     advance(unique, unique.slices().with(range.from(), range.to(), change));
   }
 
-  void advance(SessionCommand.AdvanceUnique step) {
+  void advance(UniqueCommand.AdvanceUnique step) {
     Unique unique = old.unique(step.id());
     if (unique != null
         && !unique.isReady()
@@ -230,7 +230,7 @@ final class Uniques {
   }
 
   private Unique make(
-      int id, SessionCommand.DeclareUnique declared, Unique.State state, long worker) {
+      int id, UniqueCommand.DeclareUnique declared, Unique.State state, long worker) {
     if (!declared.tentative()) {
       requireNoneLike(declared.type(), declared.label(), declared.properties());
     }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.io.Level;
 import keystone.model.io.Levels;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
@@ -21,7 +22,7 @@ final class IndexPartsTest {
     List<SessionCommand> commands =
         List.of(
             new SessionCommand.MakeTokens(List.of("Flagged"), List.of(), List.of("since")),
-            new SessionCommand.CreateIndex(name, false, 1, List.of(0)),
+            new IndexCommand.CreateIndex(name, false, 1, List.of(0)),
             new SessionCommand.MakeTokens(
                 carriers,
                 List.of(),

@@ -8,11 +8,13 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.model.io.Levels;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.RecentListings;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
+import keystone.wire.directory.UniqueCommand;
 import keystone.wire.history.HistoryCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +37,7 @@ final class ReinstateTest {
   @Test
   void aCatalogFullOfConstraintsKeepsThemAll() {
     for (int label = 1; label <= Unique.MAX_COUNT; label++) {
-      order(new SessionCommand.DeclareUnique("u" + label, label, List.of(0)));
+      order(new UniqueCommand.DeclareUnique("u" + label, label, List.of(0)));
     }
 
     reinstate();
@@ -47,7 +49,7 @@ final class ReinstateTest {
 
   @Test
   void noFilterOrLocatorGoesOnFromWhatItHadGathered() {
-    order(new SessionCommand.CreateIndex("i", false, 1, List.of(0)));
+    order(new IndexCommand.CreateIndex("i", false, 1, List.of(0)));
     long before = state.version();
 
     reinstate();

@@ -11,6 +11,7 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
+import keystone.wire.directory.TimeCommand;
 import org.junit.jupiter.api.Test;
 
 final class SettingTest {
@@ -42,20 +43,20 @@ final class SettingTest {
       apply(new Command.OpenSession(nonce, null, Levels.OF_THIS_BUILD));
     }
     long seen = state.version();
-    apply(set(1, seen, new SessionCommand.SetTimeProperty(5, 0)));
+    apply(set(1, seen, new TimeCommand.SetTimeProperty(5, 0)));
     state = DirectoryState.restore(state.snapshot());
     apply(new Command.OpenSession(4, null, Levels.OF_THIS_BUILD));
     apply(
         setWindow(2, seen, 365),
         setWindow(3, seen, 3),
-        set(4, seen, new SessionCommand.SetTimeProperty(5, 1)));
+        set(4, seen, new TimeCommand.SetTimeProperty(5, 1)));
 
     assertThat(state.image().catalog().timeProperties())
         .containsExactly(new TimeProperty(5, 0), new TimeProperty(0, 0, 365));
   }
 
   private static Command setWindow(long session, long seenVersion, long window) {
-    return set(session, seenVersion, new SessionCommand.SetTimeProperty(0, 0, window));
+    return set(session, seenVersion, new TimeCommand.SetTimeProperty(0, 0, window));
   }
 
   private static Command set(long session, long seenVersion, SessionCommand change) {

@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.Catalog;
+import keystone.wire.directory.AccountChange;
 import keystone.wire.directory.Accounts;
-import keystone.wire.directory.SessionCommand;
 
 /**
  * A change of a user or a team, which waits for its transaction's commit.
@@ -16,8 +16,8 @@ import keystone.wire.directory.SessionCommand;
  * @param precondition what must still be true of the committed catalog
  */
 public record AccountEdit(
-    List<SessionCommand.AccountChange> changes, String action, Predicate<Catalog> precondition) {
-  AccountEdit(SessionCommand.AccountChange change, String action) {
+    List<AccountChange> changes, String action, Predicate<Catalog> precondition) {
+  AccountEdit(AccountChange change, String action) {
     this(List.of(change), action, _ -> true);
   }
 
@@ -32,7 +32,7 @@ public record AccountEdit(
         committed -> Rank.of(roles, committed.access()).isHeldWith(rights.principal().rights));
   }
 
-  AccountEdit and(List<SessionCommand.AccountChange> more, Predicate<Catalog> condition) {
+  AccountEdit and(List<AccountChange> more, Predicate<Catalog> condition) {
     return new AccountEdit(
         Stream.concat(changes.stream(), more.stream()).toList(),
         action,

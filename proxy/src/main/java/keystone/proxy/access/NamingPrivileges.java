@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import keystone.model.access.AccessPolicy;
 import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
-import keystone.wire.directory.SessionCommand.AccountChange;
-import keystone.wire.directory.SessionCommand.SetPrivilege;
+import keystone.wire.directory.AccountChange;
+import keystone.wire.directory.AccountChange.SetPrivilege;
 
 /** Keeps the privileges that name a user, such as {@code IMPERSONATE (ana)}, with that user. */
 record NamingPrivileges(AccountEdit.Holder edits) {

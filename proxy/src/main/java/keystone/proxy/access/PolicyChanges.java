@@ -17,7 +17,7 @@ import keystone.model.access.IdentityProvider.Mapping;
 import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
 import keystone.query.graph.Policies;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.AccountChange;
 import org.jspecify.annotations.Nullable;
 
 /** An administrator's changes of identity providers and audit rules. */
@@ -71,7 +71,7 @@ public record PolicyChanges(AccountEdit.Holder edits) implements Policies {
         List.of("setProvider", name, settings),
         () ->
             new AccountEdit(
-                new SessionCommand.ReplaceProvider(name, old, provider),
+                new AccountChange.ReplaceProvider(name, old, provider),
                 "set the identity provider " + name + " to " + provider.settings()));
   }
 
@@ -83,7 +83,7 @@ public record PolicyChanges(AccountEdit.Holder edits) implements Policies {
         List.of("dropProvider", name),
         () ->
             new AccountEdit(
-                new SessionCommand.ReplaceProvider(name, old, null),
+                new AccountChange.ReplaceProvider(name, old, null),
                 "dropped the identity provider " + name));
   }
 
@@ -107,7 +107,7 @@ public record PolicyChanges(AccountEdit.Holder edits) implements Policies {
           List.of(rule, logs),
           () ->
               new AccountEdit(
-                  new SessionCommand.SetAudited(rule, logs),
+                  new AccountChange.SetAudited(rule, logs),
                   "turned the audit of %s of %s %s"
                       .formatted(kind, AuditTrail.subjectOf(rule), logs ? "on" : "off")));
     }

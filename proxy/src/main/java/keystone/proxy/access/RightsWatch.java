@@ -7,7 +7,7 @@ import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.proxy.waiting.Lifeline;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.AccountChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,7 @@ public final class RightsWatch {
   }
 
   /** The transaction has committed a change. If it ended its sign-in, it may still finish. */
-  public void excuse(SessionCommand.ReplaceUser change) {
+  public void excuse(AccountChange.ReplaceUser change) {
     if (!signedIn || change.name().equals(identity.user())) {
       changedOwnUser = true;
       userAsLeft = signedIn ? change.user() : null;

@@ -17,7 +17,7 @@ import keystone.model.access.Role;
 import keystone.model.catalog.User;
 import keystone.query.graph.IfExisting;
 import keystone.query.graph.Roles;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.AccountChange;
 import org.jspecify.annotations.Nullable;
 
 /** Changes of roles and their privileges, each under its own privilege. */
@@ -68,7 +68,7 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
         drop(name, false);
       }
       hold(
-          new SessionCommand.ReplaceRole(name, null, role),
+          new AccountChange.ReplaceRole(name, null, role),
           "created the role " + name + (copyOf == null ? "" : " as a copy of " + copyOf),
           Objects.requireNonNullElse(copyOf, name));
     }
@@ -81,7 +81,7 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
         && Settings.mayCreate(policy().role(newName), "role", newName, IfExisting.FAIL)) {
       Role old = removable(name);
       hold(
-          new SessionCommand.ReplaceRole(name, old, old.named(checked(newName))),
+          new AccountChange.ReplaceRole(name, old, old.named(checked(newName))),
           "renamed the role " + name + " to " + newName,
           name);
     }
@@ -92,7 +92,7 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
     require(Action.DROP_ROLE);
     if (Settings.exists(policy().role(name), "role", name, ifExists)) {
       hold(
-          new SessionCommand.ReplaceRole(name, removable(name), null),
+          new AccountChange.ReplaceRole(name, removable(name), null),
           "dropped the role " + name,
           name);
     }
@@ -103,12 +103,12 @@ public record RoleChanges(Identity actor, Clearance rights, AccountEdit.Holder e
     rights.require(
         present ? Action.ASSIGN_PRIVILEGE : Action.REMOVE_PRIVILEGE, "change privileges");
     hold(
-        new SessionCommand.SetPrivilege(changeable(role).name(), privilege, denial, present),
+        new AccountChange.SetPrivilege(changeable(role).name(), privilege, denial, present),
         "ran " + privilege.command(denial, present, Privilege.quoted(role)),
         role);
   }
 
-  private void hold(SessionCommand.AccountChange change, String action, String concernedRole) {
+  private void hold(AccountChange change, String action, String concernedRole) {
     edits.hold(
         List.of(action),
         () -> new AccountEdit(change, action).concerning(List.of(concernedRole), policy(), rights));

@@ -8,7 +8,7 @@ import java.util.Set;
 import keystone.model.access.Action;
 import keystone.model.catalog.Team;
 import keystone.query.graph.Teams;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.AccountChange;
 
 /** Administrators manage every team. Anyone else sees only its own. */
 public final class TeamChanges implements Teams {
@@ -51,7 +51,7 @@ public final class TeamChanges implements Teams {
         List.of("dropTeam", name),
         () ->
             new AccountEdit(
-                new SessionCommand.ReplaceTeam(existing(name), null), "dropped the team " + name));
+                new AccountChange.ReplaceTeam(existing(name), null), "dropped the team " + name));
   }
 
   private AccountEdit setting(String name, Map<?, ?> settings) {
@@ -68,7 +68,7 @@ public final class TeamChanges implements Teams {
             quota(settings, "memoryBytes", MIN_MEMORY_BYTES, old.memoryBytes()),
             quota(settings, "names", 1, old.names()),
             old.namesUsed());
-    return new AccountEdit(new SessionCommand.ReplaceTeam(old, team), "set the team " + team);
+    return new AccountEdit(new AccountChange.ReplaceTeam(old, team), "set the team " + team);
   }
 
   private Team existing(String name) {

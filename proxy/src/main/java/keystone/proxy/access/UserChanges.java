@@ -19,7 +19,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Workers;
 import keystone.query.graph.IfExisting;
 import keystone.query.graph.Users;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.AccountChange;
 import org.jspecify.annotations.Nullable;
 
 /** Changes of users, each under its privilege. Anyone sees itself, and may change its password. */
@@ -163,7 +163,7 @@ public final class UserChanges implements Users {
           }
           User user = with(Map.of("password", given, MUST_CHANGE, false), old);
           return new AccountEdit(
-              new SessionCommand.ReplaceUser(old.name(), old, user),
+              new AccountChange.ReplaceUser(old.name(), old, user),
               "set the user " + user + ", with a new password");
         });
   }
@@ -198,7 +198,7 @@ public final class UserChanges implements Users {
     User renamed = old.named(text(newName, "A user's name", 1));
     AccountEdit edit =
         edit(newName, null, renamed, "set the user " + renamed + ", who was " + old.name())
-            .and(List.of(new SessionCommand.ReplaceUser(old.name(), old, null)), _ -> true);
+            .and(List.of(new AccountChange.ReplaceUser(old.name(), old, null)), _ -> true);
     return new NamingPrivileges(edits).afterRename(edit, old.name(), newName);
   }
 
@@ -213,7 +213,7 @@ public final class UserChanges implements Users {
     roles.addAll(old == null ? List.of() : old.roles());
     roles.addAll(user == null ? List.of() : user.roles());
     AccountEdit edit =
-        new AccountEdit(new SessionCommand.ReplaceUser(name, old, user), action)
+        new AccountEdit(new AccountChange.ReplaceUser(name, old, user), action)
             .concerning(roles, edits.accounts().access(), rights);
     boolean drops =
         old != null && (user == null || !Identity.idOf(user).equals(Identity.idOf(old)));

@@ -20,8 +20,11 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.query.graph.Read;
+import keystone.wire.directory.AccountChange;
 import keystone.wire.directory.Accounts;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * The changes of the schema, expiry, users and teams that one attempt has made. Only that attempt
@@ -129,7 +132,7 @@ public final class CatalogDraft {
     return !awaitedBuilds.isEmpty()
         || changes.stream()
             .anyMatch(change ->
-                change instanceof SessionCommand.DeclareUnique
+                change instanceof UniqueCommand.DeclareUnique
                     || change instanceof SessionCommand.DeclareKey
                     || change instanceof SessionCommand.DropKey);
   }
@@ -182,7 +185,7 @@ public final class CatalogDraft {
   }
 
   private void apply(SessionCommand change) {
-    if (change instanceof SessionCommand.AccountChange ofAccount) {
+    if (change instanceof AccountChange ofAccount) {
       accounts.apply(ofAccount);
       changes.add(change);
       return;
@@ -196,14 +199,14 @@ public final class CatalogDraft {
           ? new StaleSnapshot(e.code(), String.valueOf(e.getMessage()))
           : e;
     }
-    lastId += change instanceof SessionCommand.CreateIndex index ? index.labelsOrTypes().size() : 1;
-    if (change instanceof SessionCommand.DropUnique drop) {
+    lastId += change instanceof IndexCommand.CreateIndex index ? index.labelsOrTypes().size() : 1;
+    if (change instanceof UniqueCommand.DropUnique drop) {
       awaitedBuilds.remove(drop.id());
       if (base.unique(drop.id()) == null) {
         // The draft's own, which need not be built now.
         String name = requireNonNull(catalog.unique(drop.id())).name();
         changes.removeIf(
-            each -> each instanceof SessionCommand.DeclareUnique own && own.name().equals(name));
+            each -> each instanceof UniqueCommand.DeclareUnique own && own.name().equals(name));
         return;
       }
     }

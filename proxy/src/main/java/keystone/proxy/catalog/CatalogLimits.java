@@ -5,7 +5,10 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteWriter;
+import keystone.wire.directory.AccountChange;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * Refuses a command that would make the catalog too large, before it gets into the directory's log
@@ -28,9 +31,7 @@ public final class CatalogLimits {
   public static void check(SessionCommand command, Catalog catalog) {
     switch (command) {
       case SessionCommand.MakeTokens names -> names.admitTo(catalog);
-      case SessionCommand.DeclareKey _,
-          SessionCommand.DeclareUnique _,
-          SessionCommand.CreateIndex _ ->
+      case SessionCommand.DeclareKey _, UniqueCommand.DeclareUnique _, IndexCommand.CreateIndex _ ->
           requireRoom(
               command,
               MAX_DEFINITION_BYTES,
@@ -46,20 +47,20 @@ public final class CatalogLimits {
         }
         encode(all, MAX_BYTES, "A transaction's changes of the schema");
       }
-      case SessionCommand.AccountChange one when mayGrow(one) ->
+      case AccountChange one when mayGrow(one) ->
           requireRoom(command, MAX_USER_BYTES, "A change of a user", catalog);
       default -> {}
     }
   }
 
-  private static boolean mayGrow(SessionCommand.AccountChange change) {
+  private static boolean mayGrow(AccountChange change) {
     return switch (change) {
-      case SessionCommand.ReplaceUser user -> user.user() != null;
-      case SessionCommand.ReplaceTeam _ -> false;
-      case SessionCommand.ReplaceRole role -> role.role() != null;
-      case SessionCommand.SetPrivilege set -> set.present();
-      case SessionCommand.ReplaceProvider provider -> provider.provider() != null;
-      case SessionCommand.SetAudited set -> set.present();
+      case AccountChange.ReplaceUser user -> user.user() != null;
+      case AccountChange.ReplaceTeam _ -> false;
+      case AccountChange.ReplaceRole role -> role.role() != null;
+      case AccountChange.SetPrivilege set -> set.present();
+      case AccountChange.ReplaceProvider provider -> provider.provider() != null;
+      case AccountChange.SetAudited set -> set.present();
     };
   }
 

@@ -6,6 +6,7 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.runtime.Loop;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 
 /**
  * Keeps a retention, a cutoff or a time property from landing after its own correction (C4). Any
@@ -31,10 +32,10 @@ public final class SettingGuard {
   /** The command to send for a change. Any other than a setting stays as it is. */
   public SessionCommand around(SessionCommand change) {
     return switch (change) {
-      case SessionCommand.SetTimeProperty _,
-          SessionCommand.SetRetention _,
+      case TimeCommand.SetTimeProperty _,
+          TimeCommand.SetRetention _,
           SessionCommand.SetFeed _,
-          SessionCommand.Expire _ ->
+          TimeCommand.Expire _ ->
           new SessionCommand.Setting(seenVersion, change);
       default -> change;
     };

@@ -11,6 +11,7 @@ import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.feed.Author;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
+import keystone.wire.directory.AccountChange;
 import keystone.wire.directory.SessionCommand;
 
 /** The client's side of a transaction, which outlives each {@link Attempt}. */
@@ -51,7 +52,7 @@ public record ClientContext(
   public long publish(CatalogDraft draft, Supplier<Long> commit) {
     long version = Audit.recording(identity, draft.actions(), commit);
     for (SessionCommand change : draft.changes()) {
-      if (change instanceof SessionCommand.ReplaceUser user) {
+      if (change instanceof AccountChange.ReplaceUser user) {
         rights.excuse(user);
       }
     }

@@ -18,6 +18,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.WriteSet;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * Publishes a {@link CatalogDraft}. Whatever takes long comes first, and leaves nothing behind if
@@ -91,7 +92,7 @@ public final class CatalogCommit {
       }
     }
     if (draft.changes().size() == 1
-        && draft.changes().getFirst() instanceof SessionCommand.DeclareUnique only) {
+        && draft.changes().getFirst() instanceof UniqueCommand.DeclareUnique only) {
       // Nothing else depends on its build, which may therefore outlast the transaction (U8).
       uniques.create(only, this::declare);
       return administration.knownVersion();
@@ -113,9 +114,9 @@ public final class CatalogCommit {
     try {
       List<SessionCommand> changes = new ArrayList<>();
       for (SessionCommand change : draft.changes()) {
-        if (change instanceof SessionCommand.DeclareUnique unique) {
+        if (change instanceof UniqueCommand.DeclareUnique unique) {
           tentative.add(uniques.buildTentatively(unique));
-          changes.add(new SessionCommand.PublishUnique(tentative.getLast()));
+          changes.add(new UniqueCommand.PublishUnique(tentative.getLast()));
         } else {
           changes.add(change);
         }

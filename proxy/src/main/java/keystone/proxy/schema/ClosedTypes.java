@@ -19,6 +19,7 @@ import keystone.proxy.system.Administration;
 import keystone.query.graph.WriteSet;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 
 /**
  * The edge types that a commit closes while it judges their times again. The command that sets
@@ -84,7 +85,7 @@ final class ClosedTypes implements AutoCloseable {
     for (CatalogDraft.Rival rival : rivals) {
       Expiry nothing = new Expiry(rival.time().type(), rival.time().property(), Map.of());
       changes.add(rival.opening());
-      changes.add(guard.around(new SessionCommand.Expire(nothing)));
+      changes.add(guard.around(new TimeCommand.Expire(nothing)));
     }
     CommandResult result = administration.call(new SessionCommand.ChangeCatalog(changes));
     if (result.error() != null) {

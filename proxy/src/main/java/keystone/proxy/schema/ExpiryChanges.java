@@ -29,6 +29,7 @@ import keystone.query.graph.ExpiryChange;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public record ExpiryChanges(
         new TimeProperty(catalog.types().token(type), catalog.properties().token(property));
     return edit(
         time,
-        List.of(new SessionCommand.SetTimeProperty(time.type(), time.property(), recentWindow)),
+        List.of(new TimeCommand.SetTimeProperty(time.type(), time.property(), recentWindow)),
         "set the time property of " + type + " to " + property);
   }
 
@@ -67,7 +68,7 @@ public record ExpiryChanges(
     return switch (change) {
       case ExpiryChange.Retain retain -> retain(retain, stored, time, action);
       case ExpiryChange.Stop _ ->
-          edit(time, List.of(new SessionCommand.SetRetention(type, property, null)), action);
+          edit(time, List.of(new TimeCommand.SetRetention(type, property, null)), action);
       case ExpiryChange.Before before -> expire(before, stored, time, action);
     };
   }
@@ -108,7 +109,7 @@ public record ExpiryChanges(
     Set<TimeKind> kinds = EnumSet.of(before.kind());
     kinds.addAll(time.kinds());
     SessionCommand expire =
-        new SessionCommand.Expire(
+        new TimeCommand.Expire(
             Expiry.of(
                 time.type(),
                 time.property(),
@@ -166,17 +167,16 @@ public record ExpiryChanges(
     boolean hadTimes = fit.requireFit(retention, atMost);
     requireNoSlowClocks(now, retention, stored);
     int type = stored.type();
-    SessionCommand set = new SessionCommand.SetRetention(type, stored.property(), retention);
+    SessionCommand set = new TimeCommand.SetRetention(type, stored.property(), retention);
     SessionCommand firstCutoff =
-        new SessionCommand.Expire(
+        new TimeCommand.Expire(
             retention.movedAt(now.certainSeconds()).expiry(type, stored.property()));
     Supplier<List<SessionCommand>> upToDate =
         () -> {
           // The directory would take the time that has passed for a leap of the clocks.
           long passedSeconds = NANOSECONDS.toSeconds(loop.nowNanos() - startNanos);
           Retention due = retention.movedAt(retention.clockSeconds() + passedSeconds);
-          return List.of(
-              new SessionCommand.SetRetention(type, stored.property(), due), firstCutoff);
+          return List.of(new TimeCommand.SetRetention(type, stored.property(), due), firstCutoff);
         };
     CatalogEdit edit = edit(time, List.of(set, firstCutoff), action);
     boolean staysFit =

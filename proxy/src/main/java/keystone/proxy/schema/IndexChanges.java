@@ -10,7 +10,7 @@ import keystone.model.catalog.IndexKind;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.IndexCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +38,7 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
     try {
       draft.add(
           new CatalogEdit(
-              new SessionCommand.CreateIndex(
+              new IndexCommand.CreateIndex(
                   name, create.type(), create.onEdges(), tokens, properties),
               "ran " + create));
       return true;
@@ -67,8 +67,8 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
               committed -> idOf(drop.name(), committed),
               draft.base(),
               draft.base().index(id) == null
-                  ? List.of(new SessionCommand.DropIndex(drop.name()))
-                  : SessionCommand.DropIndex.only(
+                  ? List.of(new IndexCommand.DropIndex(drop.name()))
+                  : IndexCommand.DropIndex.only(
                       id, drop.name(), administration.loop().level().number()),
               "ran " + drop));
     } else if (!drop.ifExists()) {

@@ -26,9 +26,10 @@ import keystone.query.graph.EntryCensus;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
-import keystone.wire.directory.SessionCommand;
-import keystone.wire.directory.SessionCommand.MarkSlices.Step;
+import keystone.wire.directory.UniqueCommand;
+import keystone.wire.directory.UniqueCommand.MarkSlices.Step;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,10 +77,10 @@ public final class InheritedSchema {
   private void renewListings() {
     for (Index index : administration.latestCatalog().indexes()) {
       if (index.common() != null) {
-        administration.submit(new SessionCommand.ListOutliers(Listing.unlisted(index.id())));
+        administration.submit(new IndexCommand.ListOutliers(Listing.unlisted(index.id())));
       }
       if (index.selective()) {
-        administration.submit(new SessionCommand.ListValues(Listing.unlisted(index.id())));
+        administration.submit(new IndexCommand.ListValues(Listing.unlisted(index.id())));
       }
     }
     hasRenewedListings = true;
@@ -226,7 +227,7 @@ public final class InheritedSchema {
   private boolean mark(Unique unique, Step step) {
     return administration
             .change(
-                new SessionCommand.MarkSlices(
+                new UniqueCommand.MarkSlices(
                     unique.id(), Unique.State.READY, 0, Slices.COUNT, step))
             .value()
         != 0;

@@ -15,6 +15,7 @@ import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 import org.jspecify.annotations.Nullable;
 
 /** Adds Cypher's schema commands to a draft. */
@@ -62,7 +63,7 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
     } else {
       draft.add(
           new CatalogEdit(
-              new SessionCommand.DeclareUnique(name, create.type(), label, properties, false),
+              new UniqueCommand.DeclareUnique(name, create.type(), label, properties, false),
               "ran " + create));
     }
     return true;
@@ -83,7 +84,7 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
           CatalogEdit.replacing(
               committed -> Optional.ofNullable(committed.unique(drop.name())).map(Unique::id),
               draft.base(),
-              List.of(new SessionCommand.DropUnique(unique.id(), true)),
+              List.of(new UniqueCommand.DropUnique(unique.id(), true)),
               "ran " + drop));
     } else if (!drop.ifExists()) {
       throw new KeystoneException(

@@ -15,6 +15,7 @@ import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 
 /**
  * Builds constraints. The commit that creates one works on its build and waits for it. Every proxy
@@ -46,7 +47,7 @@ public final class UniqueBuilds {
 
   /** Returns its id once the constraint is ready. The sender throws unless it has been declared. */
   int create(
-      SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
+      UniqueCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
     int id = declare(declaration, sender);
     try {
       join(id);
@@ -57,7 +58,7 @@ public final class UniqueBuilds {
   }
 
   /** Builds one that is hidden, and returns its id, for the caller to publish and to release. */
-  public int buildTentatively(SessionCommand.DeclareUnique declaration) {
+  public int buildTentatively(UniqueCommand.DeclareUnique declaration) {
     int id = declare(declaration.asTentative(), administration::change);
     try {
       build(id, Unique.State.TENTATIVE);
@@ -70,11 +71,11 @@ public final class UniqueBuilds {
 
   /** Ends this session's work on a constraint, which drops it if it is still tentative. */
   public void release(int id) {
-    administration.submit(new SessionCommand.AssignUnique(id, false));
+    administration.submit(new UniqueCommand.AssignUnique(id, false));
   }
 
   private int declare(
-      SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
+      UniqueCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
     try {
       return Math.toIntExact(sender.apply(declaration).value());
     } catch (KeystoneException e) {

@@ -35,7 +35,8 @@ import keystone.query.graph.Read;
 import keystone.runtime.Loop;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
-import keystone.wire.directory.SessionCommand.MarkSlices.Step;
+import keystone.wire.directory.UniqueCommand;
+import keystone.wire.directory.UniqueCommand.MarkSlices.Step;
 
 /**
  * A proxy's share of a pass over all partitions, which checks the elements of a new constraint and
@@ -122,7 +123,7 @@ final class UniquePass {
     } catch (KeystoneException e) {
       // The duplicates may have gone since, and let another pass finish.
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED
-          || administration.change(new SessionCommand.DropUnique(id, false)).value() != 0
+          || administration.change(new UniqueCommand.DropUnique(id, false)).value() != 0
           || administration.image().catalog().declaredUniques().stream()
               .noneMatch(unique -> unique.id() == id)) {
         throw e;
@@ -157,7 +158,7 @@ final class UniquePass {
   /** Slices are left even if their taking went unanswered, since it may have got through. */
   private void takeAndPass(int from, int to, boolean awaited) {
     Function<Step, SessionCommand> marking =
-        step -> new SessionCommand.MarkSlices(id, state, from, to, step);
+        step -> new UniqueCommand.MarkSlices(id, state, from, to, step);
     try {
       if (administration.change(marking.apply(Step.TAKE)).value() == 0) {
         return;

@@ -48,7 +48,9 @@ import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 import keystone.wire.history.HistoryState;
 import org.jspecify.annotations.Nullable;
 
@@ -299,13 +301,13 @@ public final class Administration implements Transactor, AutoCloseable {
 
     Catalog catalog = createTokens(List.of(), List.of(type), List.of(property));
     set(
-        new SessionCommand.SetTimeProperty(
+        new TimeCommand.SetTimeProperty(
             catalog.types().token(type), catalog.properties().token(property), recentWindow));
   }
 
   /** Declares an index's common value unless it has one, or with null withdraws it (R11). */
   public void setCommonValue(int index, @Nullable CommonValue common) {
-    change(new SessionCommand.SetCommonValue(index, common));
+    change(new IndexCommand.SetCommonValue(index, common));
   }
 
   /**

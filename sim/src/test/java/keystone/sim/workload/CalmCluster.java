@@ -40,6 +40,7 @@ import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
@@ -310,12 +311,12 @@ final class CalmCluster {
 
   /** Lists so many outliers of another index that the directory forgets all earlier ones. */
   void floodOutlierLog() {
-    flood(SessionCommand.ListOutliers::new, 100_000);
+    flood(IndexCommand.ListOutliers::new, 100_000);
   }
 
   /** The same for the values of selective indexes. */
   void floodValueLog() {
-    flood(SessionCommand.ListValues::new, 300_000);
+    flood(IndexCommand.ListValues::new, 300_000);
   }
 
   private void flood(Function<Listing, SessionCommand> command, int hashes) {

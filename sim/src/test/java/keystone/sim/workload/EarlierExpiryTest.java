@@ -6,6 +6,7 @@ import java.time.Duration;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Retention;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.TimeCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +54,7 @@ final class EarlierExpiryTest {
 
   @Test
   void aCutoffKeepsEachKindUntilItIsGivenOneOfThatKind() {
-    call(new SessionCommand.Expire(new Expiry(0, ts, 10, Expiry.NEVER)));
+    call(new TimeCommand.Expire(new Expiry(0, ts, 10, Expiry.NEVER)));
     cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 2000)");
     assertThat(cluster.run(1, LEFT)).isEqualTo("[date][local][new][part][whole]");
     cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 0.0)");
@@ -67,7 +68,7 @@ final class EarlierExpiryTest {
   @Test
   void aStoppedRetentionExpiresNothingAndRefusesNothing() {
     Retention stopped = Retention.stopped(3600, Retention.Unit.SECONDS, Retention.Rules.DEFAULT);
-    call(new SessionCommand.SetRetention(0, ts, stopped));
+    call(new TimeCommand.SetRetention(0, ts, stopped));
     cluster.run(0, "CREATE ()-[:T {name: 'z', ts: -5000}]->()");
     assertThat(cluster.run(1, LEFT)).isEqualTo("[date][integer][local][new][part][whole][z]");
     cluster.run(0, RETAIN.formatted("PT1H"));
@@ -79,7 +80,7 @@ final class EarlierExpiryTest {
     Retention retention =
         Retention.declared(3600, Retention.Unit.SECONDS, nowSeconds)
             .with(Retention.Rules.ofEarlierReleases(true));
-    call(new SessionCommand.SetRetention(0, ts, retention));
+    call(new TimeCommand.SetRetention(0, ts, retention));
   }
 
   private void call(SessionCommand command) {

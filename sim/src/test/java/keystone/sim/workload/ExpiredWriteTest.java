@@ -8,7 +8,7 @@ import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +94,7 @@ final class ExpiredWriteTest {
     Unique model = cluster.catalog().uniques().getFirst();
     cluster.administer(all ->
         all.change(
-            new SessionCommand.DeclareUnique(
+            new UniqueCommand.DeclareUnique(
                 "refs", model.type(), catalog.types().token("T"), model.properties(), true)));
     OpenTransaction renewal = OpenTransaction.after(cluster, "MATCH ()-[e:T]->() SET e.ts = 200");
     cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 150)");

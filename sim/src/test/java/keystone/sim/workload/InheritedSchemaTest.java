@@ -12,6 +12,7 @@ import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.sim.cluster.SimCluster;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +91,7 @@ final class InheritedSchemaTest {
     cluster.cluster.proxies().getLast().restartAs(SimCluster.NEW_BUILD);
     Listing all = Listing.unlisted(cluster.catalog().indexes().getFirst().id());
     List<SessionCommand> renewals =
-        List.of(new SessionCommand.ListOutliers(all), new SessionCommand.ListValues(all));
+        List.of(new IndexCommand.ListOutliers(all), new IndexCommand.ListValues(all));
     cluster.runUntil(
         () -> requireNonNull(cluster.latestTick).work().commands().containsAll(renewals));
   }

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimProcess;
 import keystone.wire.directory.ForwardedTick;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +60,7 @@ final class LateCommitTest {
             tick.work().commands().stream()
                 .anyMatch(command ->
                     command instanceof SessionCommand.ChangeCatalog all
-                        && all.changes().contains(new SessionCommand.DropIndex("n")));
+                        && all.changes().contains(new IndexCommand.DropIndex("n")));
     delayWorkFrom(drops);
     assertUnknown("DROP INDEX n");
 

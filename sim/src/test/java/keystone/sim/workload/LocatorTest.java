@@ -11,8 +11,8 @@ import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
+import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
-import keystone.wire.directory.SessionCommand;
 import keystone.wire.locate.Locate;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.Read;
@@ -116,7 +116,7 @@ final class LocatorTest {
     cluster.run(0, "MATCH (u:User {id: 1}) SET u.mail = 'new'");
     cluster.run(0, "CALL keystone.checkpoint('to flush')");
     int mails = cluster.catalog().indexes().getFirst().id();
-    cluster.administer(all -> all.change(new SessionCommand.ListValues(Listing.unlisted(mails))));
+    cluster.administer(all -> all.change(new IndexCommand.ListValues(Listing.unlisted(mails))));
     cluster.simulation.runFor(Duration.ofSeconds(2));
     cluster.losesTicks = false;
     assertThat(cluster.await(seen)).isEqualTo("[0, 1]");

@@ -27,7 +27,7 @@ import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork.Uplink;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.UniqueCommand;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -197,8 +197,8 @@ class UniqueRaceTest {
     List<Integer> mail = List.of(cluster.catalog().properties().token("mail"));
     cluster.administer(administration -> {
       long id =
-          administration.change(new SessionCommand.DeclareUnique("mail", person, mail)).value();
-      return administration.change(new SessionCommand.AdvanceUnique((int) id, true, 6));
+          administration.change(new UniqueCommand.DeclareUnique("mail", person, mail)).value();
+      return administration.change(new UniqueCommand.AdvanceUnique((int) id, true, 6));
     });
     assertThat(cluster.catalog().uniques().getFirst().percent()).isEqualTo(6);
     cluster.runUntil(() -> cluster.catalog().uniques().getFirst().isReady());

@@ -76,37 +76,37 @@ public final class Accounts {
   }
 
   /** Refuses it unless its user or team is as it was seen. */
-  public void apply(SessionCommand.AccountChange change) {
+  public void apply(AccountChange change) {
     apply(change, false);
   }
 
   /** For a change that is logged by itself, as formats 1 and 2 have them: it may be a repeat. */
-  public void applyOrRepeat(SessionCommand.AccountChange change) {
+  public void applyOrRepeat(AccountChange change) {
     apply(change, true);
   }
 
-  private void apply(SessionCommand.AccountChange change, boolean mayRepeat) {
+  private void apply(AccountChange change, boolean mayRepeat) {
     switch (change) {
-      case SessionCommand.ReplaceUser user -> replaceUser(user, mayRepeat);
-      case SessionCommand.ReplaceTeam team -> replaceTeam(team, mayRepeat);
-      case SessionCommand.ReplaceRole role -> replaceRole(role);
-      case SessionCommand.SetPrivilege set -> setPrivilege(set);
-      case SessionCommand.ReplaceProvider provider -> replaceProvider(provider);
-      case SessionCommand.SetAudited set -> {
+      case AccountChange.ReplaceUser user -> replaceUser(user, mayRepeat);
+      case AccountChange.ReplaceTeam team -> replaceTeam(team, mayRepeat);
+      case AccountChange.ReplaceRole role -> replaceRole(role);
+      case AccountChange.SetPrivilege set -> setPrivilege(set);
+      case AccountChange.ReplaceProvider provider -> replaceProvider(provider);
+      case AccountChange.SetAudited set -> {
         access = access.withAudited(set.rule(), set.present());
         requireRoom(access.audited().size(), MAX_PRIVILEGES, "audit rules");
       }
     }
   }
 
-  private void setPrivilege(SessionCommand.SetPrivilege set) {
+  private void setPrivilege(AccountChange.SetPrivilege set) {
     Role role = existingRole(set.role()).with(set.privilege(), set.denial(), set.present());
     requireRoom(
         role.granted().size() + role.denied().size(), MAX_PRIVILEGES, "privileges in one role");
     access = access.withRole(set.role(), role);
   }
 
-  private void replaceRole(SessionCommand.ReplaceRole change) {
+  private void replaceRole(AccountChange.ReplaceRole change) {
     String name = change.name();
     Role role = change.role();
     boolean keepsName = role != null && role.name().equals(name);
@@ -123,7 +123,7 @@ public final class Accounts {
     }
   }
 
-  private void replaceProvider(SessionCommand.ReplaceProvider change) {
+  private void replaceProvider(AccountChange.ReplaceProvider change) {
     IdentityProvider provider = change.provider();
     if (!Objects.equals(access.provider(change.name()), change.seen())) {
       throw justChanged("identity provider");
@@ -157,7 +157,7 @@ public final class Accounts {
     }
   }
 
-  private void replaceUser(SessionCommand.ReplaceUser change, boolean mayRepeat) {
+  private void replaceUser(AccountChange.ReplaceUser change, boolean mayRepeat) {
     User current = user(change.name());
     if (!Objects.equals(current, change.seen())
         && !(mayRepeat && Objects.equals(current, change.user()))) {
@@ -180,7 +180,7 @@ public final class Accounts {
     requireRoom(users.size(), MAX_USERS, "users");
   }
 
-  private void replaceTeam(SessionCommand.ReplaceTeam change, boolean mayRepeat) {
+  private void replaceTeam(AccountChange.ReplaceTeam change, boolean mayRepeat) {
     String name = change.seen().name();
     Team current = team(name);
     // The team may have made names since the proxy saw it.

@@ -12,7 +12,6 @@ import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Feed;
-import keystone.model.catalog.IndexType;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.Team;
@@ -22,12 +21,15 @@ import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
-import keystone.model.io.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A change that a proxy asks of the directory. Each is applied at most once, in the order sent. */
 public sealed interface SessionCommand {
   void write(ByteWriter out);
+
+  /** Concerns one part of the catalog, whose commands have a file of their own. */
+  sealed interface OfCatalogPart extends SessionCommand
+      permits AccountChange, IndexCommand, TimeCommand, UniqueCommand {}
 
   /**
    * Gives tokens to the names that have none, within {@link NameLimits}.
@@ -177,218 +179,6 @@ public sealed interface SessionCommand {
     }
   }
 
-  /** Sets an edge type's time property, or with {@link Catalog#UNKNOWN} clears it. */
-  record SetTimeProperty(int type, int property, long recentWindow) implements SessionCommand {
-    public SetTimeProperty(int type, int property) {
-      this(type, property, 0);
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(6);
-      out.writeVarInt(type);
-      out.writeVarInt(property);
-      out.writeVarLong(recentWindow);
-    }
-  }
-
-  /** Sets or ends a type's retention. What has expired stays so. */
-  record SetRetention(int type, int property, @Nullable Retention retention)
-      implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(64);
-      out.writeVarInt(type);
-      out.writeVarInt(property);
-      out.writeOptional(retention, Retention::write);
-    }
-  }
-
-  /** Raises a type's cutoffs to at least these. */
-  record Expire(Expiry expiry) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(65);
-      expiry.write(out);
-    }
-  }
-
-  /**
-   * Adds an index, which the storage nodes then build. It fails if the name is taken, or if an
-   * index of its kind on the same properties exists. It gets a part for each label or type, and the
-   * result's value is the id of the last.
-   */
-  record CreateIndex(
-      String name,
-      IndexType type,
-      boolean onEdges,
-      List<Integer> labelsOrTypes,
-      List<Integer> properties)
-      implements SessionCommand {
-    /** A range index. */
-    public CreateIndex(String name, boolean onEdges, int labelOrType, List<Integer> properties) {
-      this(name, IndexType.RANGE, onEdges, List.of(labelOrType), properties);
-    }
-
-    static CreateIndex read(ByteReader in, boolean hasType) {
-      return new CreateIndex(
-          in.readString(),
-          hasType ? IndexType.read(in) : IndexType.RANGE,
-          in.readBoolean(),
-          hasType ? List.copyOf(in.readList(ByteReader::readVarInt)) : List.of(in.readVarInt()),
-          List.copyOf(in.readList(ByteReader::readVarInt)));
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(77);
-      out.writeString(name);
-      type.write(out);
-      out.writeBoolean(onEdges);
-      out.writeList(labelsOrTypes, (token, to) -> to.writeVarInt(token));
-      out.writeList(properties, (property, to) -> to.writeVarInt(property));
-    }
-  }
-
-  /**
-   * Starts the build of a unique constraint, with this session as its worker. The result's value is
-   * its id.
-   *
-   * @param tentative it stays hidden until {@link PublishUnique}, and goes when its worker does
-   */
-  record DeclareUnique(
-      String name, ConstraintType type, int label, List<Integer> properties, boolean tentative)
-      implements SessionCommand {
-    public DeclareUnique(String name, int label, List<Integer> properties) {
-      this(name, ConstraintType.UNIQUE_VERTICES, label, properties, false);
-    }
-
-    public DeclareUnique asTentative() {
-      return new DeclareUnique(name, type, label, properties, true);
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(tentative ? 79 : 78);
-      out.writeString(name);
-      type.write(out);
-      out.writeVarInt(label);
-      out.writeList(properties, (property, to) -> to.writeVarInt(property));
-    }
-  }
-
-  /** Makes a tentative constraint ready, if its build has ended and nothing like it exists. */
-  record PublishUnique(int id) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(75);
-      out.writeVarInt(id);
-    }
-  }
-
-  /** Drops a unique constraint. A build that has failed drops it only if it is not ready. */
-  record DropUnique(int id, boolean evenIfReady) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(71);
-      out.writeVarInt(id);
-      out.writeBoolean(evenIfReady);
-    }
-  }
-
-  /**
-   * Makes this session the worker of a unique constraint that needs one, or ends its turn. The
-   * result's value is 1 if that changed anything.
-   */
-  record AssignUnique(int id, boolean take) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(72);
-      out.writeVarInt(id);
-      out.writeBoolean(take);
-    }
-  }
-
-  /**
-   * Marks a range of a constraint's slices, unless it has left the state (U5). Once all are done,
-   * the work is over. The result's value is 1 if that changed anything.
-   */
-  record MarkSlices(int id, Unique.State state, int from, int to, Step step)
-      implements SessionCommand {
-    /** What the session does with them. It takes all of them or none. */
-    public enum Step {
-      TAKE,
-      FINISH,
-      REFER,
-      LEAVE
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(53);
-      out.writeVarInt(id);
-      out.writeEnum(state);
-      out.writeVarInt(from);
-      out.writeVarInt(to);
-      out.writeEnum(step);
-    }
-  }
-
-  /** Finishes the first so many slices. Only the logs of earlier releases hold it. */
-  record AdvanceUnique(int id, boolean building, int percent) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(73);
-      out.writeVarInt(id);
-      out.writeBoolean(building);
-      out.writeVarInt(percent);
-    }
-  }
-
-  /** Removes an index. The result's value is its id, or 0 if there was none of that name. */
-  record DropIndex(String name) implements SessionCommand {
-    /** The changes that drop an index, and where the level allows it no namesake in its place. */
-    public static List<SessionCommand> only(int id, String name, int level) {
-      return Level.SECOND.isIn(level)
-          ? List.of(new RequireIndex(id), new DropIndex(name))
-          : List.of(new DropIndex(name));
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(8);
-      out.writeString(name);
-    }
-  }
-
-  /** Declares an index's common value unless it has one, or with null withdraws it (R11). */
-  record SetCommonValue(int index, @Nullable CommonValue common) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(50);
-      out.writeVarInt(index);
-      out.writeOptional(common, CommonValue::write);
-    }
-  }
-
-  /** The same for {@link WrittenValues} (N5) as {@link ListOutliers} is for those. */
-  record ListValues(Listing values) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(52);
-      values.write(out);
-    }
-  }
-
-  /** Tells every proxy of outliers. It goes no later than the commit that makes them (R11). */
-  record ListOutliers(Listing outliers) implements SessionCommand {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(51);
-      outliers.write(out);
-    }
-  }
-
   /** Turns the change feed on or off, or changes its mode. */
   record SetFeed(Feed.Mode mode) implements SessionCommand {
     @Override
@@ -397,9 +187,6 @@ public sealed interface SessionCommand {
       out.writeEnum(mode);
     }
   }
-
-  /** A change of one user, team, role, identity provider or audit rule. */
-  sealed interface AccountChange extends SessionCommand {}
 
   /**
    * Makes all of a transaction's changes of the catalog, or none (C7). A drop of something that has
@@ -437,76 +224,6 @@ public sealed interface SessionCommand {
       out.writeList(changes, SessionCommand::write);
       out.writeOptional(writes, TransactionId::write);
       out.writeVarLong(fenceVersion);
-    }
-  }
-
-  /** Changes a team, or with null drops it, if it is still as the proxy saw it. */
-  record ReplaceTeam(Team seen, @Nullable Team team) implements AccountChange {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(12);
-      seen.write(out);
-      out.writeOptional(team, Team::write);
-    }
-  }
-
-  /** Creates, changes or drops a user, if it is still as the proxy saw it. Null means absent. */
-  record ReplaceUser(String name, @Nullable User seen, @Nullable User user)
-      implements AccountChange {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(110);
-      out.writeString(name);
-      out.writeOptional(seen, User::write);
-      out.writeOptional(user, User::write);
-    }
-  }
-
-  /** Likewise for a role. One with another name renames it. Its users and providers follow. */
-  record ReplaceRole(String name, @Nullable Role seen, @Nullable Role role)
-      implements AccountChange {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(111);
-      out.writeString(name);
-      out.writeOptional(seen, Role::write);
-      out.writeOptional(role, Role::write);
-    }
-  }
-
-  /** Gives a role a grant or a denial, or takes it away. */
-  record SetPrivilege(String role, Privilege privilege, boolean denial, boolean present)
-      implements AccountChange {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(112);
-      out.writeString(role);
-      privilege.write(out);
-      out.writeBoolean(denial);
-      out.writeBoolean(present);
-    }
-  }
-
-  /** Creates, changes or drops an identity provider, if it is still as the proxy saw it. */
-  record ReplaceProvider(
-      String name, @Nullable IdentityProvider seen, @Nullable IdentityProvider provider)
-      implements AccountChange {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(113);
-      out.writeString(name);
-      out.writeOptional(seen, IdentityProvider::write);
-      out.writeOptional(provider, IdentityProvider::write);
-    }
-  }
-
-  /** Adds an audit rule, or removes it. */
-  record SetAudited(Privilege rule, boolean present) implements AccountChange {
-    @Override
-    public void write(ByteWriter out) {
-      out.writeByte(114);
-      rule.write(out);
-      out.writeBoolean(present);
     }
   }
 
@@ -677,39 +394,41 @@ public sealed interface SessionCommand {
               in.readVarLong(),
               new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt(), kind == 85));
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
-      case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
-      case 7, 77 -> CreateIndex.read(in, kind == 77);
+      case 6 -> new TimeCommand.SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
+      case 7, 77 -> IndexCommand.CreateIndex.read(in, kind == 77);
       case 70, 74, 78, 79 ->
-          new DeclareUnique(
+          new UniqueCommand.DeclareUnique(
               in.readString(),
               kind < 78 ? ConstraintType.UNIQUE_VERTICES : ConstraintType.read(in),
               in.readVarInt(),
               List.copyOf(in.readList(ByteReader::readVarInt)),
               kind == 74 || kind == 79);
-      case 75 -> new PublishUnique(in.readVarInt());
-      case 71 -> new DropUnique(in.readVarInt(), in.readBoolean());
-      case 72 -> new AssignUnique(in.readVarInt(), in.readBoolean());
-      case 73 -> new AdvanceUnique(in.readVarInt(), in.readBoolean(), in.readVarInt());
-      case 8 -> new DropIndex(in.readString());
-      case 12 -> new ReplaceTeam(Team.read(in), in.readOptional(Team::read));
+      case 75 -> new UniqueCommand.PublishUnique(in.readVarInt());
+      case 71 -> new UniqueCommand.DropUnique(in.readVarInt(), in.readBoolean());
+      case 72 -> new UniqueCommand.AssignUnique(in.readVarInt(), in.readBoolean());
+      case 73 ->
+          new UniqueCommand.AdvanceUnique(in.readVarInt(), in.readBoolean(), in.readVarInt());
+      case 8 -> new IndexCommand.DropIndex(in.readString());
+      case 12 -> new AccountChange.ReplaceTeam(Team.read(in), in.readOptional(Team::read));
       case 9 ->
-          new ReplaceUser(
+          new AccountChange.ReplaceUser(
               in.readString(),
               in.readOptional(User::readWithOneRole),
               in.readOptional(User::readWithOneRole));
       case 111 ->
-          new ReplaceRole(
+          new AccountChange.ReplaceRole(
               in.readString(), in.readOptional(Role::read), in.readOptional(Role::read));
       case 112 ->
-          new SetPrivilege(in.readString(), Privilege.read(in), in.readBoolean(), in.readBoolean());
+          new AccountChange.SetPrivilege(
+              in.readString(), Privilege.read(in), in.readBoolean(), in.readBoolean());
       case 113 ->
-          new ReplaceProvider(
+          new AccountChange.ReplaceProvider(
               in.readString(),
               in.readOptional(IdentityProvider::read),
               in.readOptional(IdentityProvider::read));
-      case 114 -> new SetAudited(Privilege.read(in), in.readBoolean());
+      case 114 -> new AccountChange.SetAudited(Privilege.read(in), in.readBoolean());
       case 110 ->
-          new ReplaceUser(
+          new AccountChange.ReplaceUser(
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeCatalog.read(in);
       case 86 -> new RequireIndex(in.readVarInt());
@@ -728,22 +447,23 @@ public sealed interface SessionCommand {
       case 31 -> new Piece(in.readVarLong(), in.readVarInt(), in.readBytes());
       case 32 -> new Uploaded(in.readVarInt());
       case 33 -> new AdoptAgain(new AdoptCatalog(Catalog.read(in), in.readVarLong()));
-      case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
-      case 51 -> new ListOutliers(Listing.read(in));
-      case 52 -> new ListValues(Listing.read(in));
+      case 50 ->
+          new IndexCommand.SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
+      case 51 -> new IndexCommand.ListOutliers(Listing.read(in));
+      case 52 -> new IndexCommand.ListValues(Listing.read(in));
       case 53 ->
-          new MarkSlices(
+          new UniqueCommand.MarkSlices(
               in.readVarInt(),
               in.readEnum(Unique.State.values()),
               in.readVarInt(),
               in.readVarInt(),
-              in.readEnum(MarkSlices.Step.values()));
+              in.readEnum(UniqueCommand.MarkSlices.Step.values()));
       case 60, 62, 64 ->
-          new SetRetention(
+          new TimeCommand.SetRetention(
               in.readVarInt(),
               in.readVarInt(),
               in.readOptional(from -> Retention.read(from, expiryFormat(kind))));
-      case 61, 63, 65 -> new Expire(Expiry.read(in, expiryFormat(kind)));
+      case 61, 63, 65 -> new TimeCommand.Expire(Expiry.read(in, expiryFormat(kind)));
       default -> throw new FormatException("unknown session command: " + kind);
     };
   }
