@@ -2,8 +2,6 @@ package keystone.proxy.attempt;
 
 import java.time.Instant;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,8 +22,6 @@ import keystone.model.value.ValueTooLarge;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.RawGraph;
 import keystone.proxy.access.WriteRights;
-import keystone.proxy.admission.MemoryBudget;
-import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
@@ -50,10 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's statements at one snapshot: the graph as the executor sees it. */
 public final class Attempt implements Graph {
-
-  /** A larger write gains little from speculating, and wastes more if that fails. */
-  private static final long MAX_SPECULATIVE_BYTES = 64 << 10;
-
   private final GraphServices services;
   private final Caller caller;
   private final Clearance rights;
@@ -65,13 +57,10 @@ public final class Attempt implements Graph {
   private final AttemptCatalog catalog;
   private final AttemptReads reads;
   private final @Nullable Present present;
-  private final MemoryBudget.Account memory;
+  private final AttemptMemory memory;
   private final WriteSet writes = new WriteSet();
-  private final Set<PreparedStatement> statements =
-      Collections.newSetFromMap(new IdentityHashMap<>(1));
 
   private long statementMillis;
-  private long chargedWriteBytes;
   private boolean hasRead;
   private boolean isKeyed;
   private boolean isRunning;
@@ -101,11 +90,10 @@ public final class Attempt implements Graph {
     this.mode = mode;
     this.speculation = speculation;
     this.catalog = new AttemptCatalog(snapshot.catalog(), this::snapshot);
-    TransactionMeter meter = lifeline.meter() instanceof TransactionMeter own ? own : null;
-
-    this.memory = meter == null ? services.memory().open() : meter.openMemory(services.memory());
+    this.memory = new AttemptMemory(services.memory(), lifeline);
     this.reads =
-        new AttemptReads(services, lifeline, memory, catalog, inputs, snapshot, speculation);
+        new AttemptReads(
+            services, lifeline, memory.account, catalog, inputs, snapshot, speculation);
     this.present =
         snapshot.isOfCheckpoint()
             ? new Present(
@@ -138,11 +126,11 @@ public final class Attempt implements Graph {
     statementMillis = startMillis;
     caller.reviewRights();
     rights.admit(statement);
-    chargePlan(statement);
+    memory.chargePlan(statement);
     isRunning = true;
     Summary summary = statement.run(this, parameters, sink);
     isRunning = false;
-    chargeWrites();
+    memory.chargeWrites(writes, speculation);
     return summary;
   }
 
@@ -203,7 +191,7 @@ public final class Attempt implements Graph {
   public boolean isUntouched() {
     return !hasRead
         && writes.isEmpty()
-        && statements.size() == 1
+        && memory.planCount() == 1
         && !(mode instanceof AttemptMode.Batched);
   }
 
@@ -256,7 +244,7 @@ public final class Attempt implements Graph {
   }
 
   public long memoryBytes() {
-    return memory.usedBytes();
+    return memory.account.usedBytes();
   }
 
   public boolean changesCatalog() {
@@ -266,7 +254,7 @@ public final class Attempt implements Graph {
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
   public void release() {
     releaseSnapshot();
-    memory.shrinkTo(0);
+    memory.account.shrinkTo(0);
   }
 
   @Override
@@ -358,12 +346,7 @@ public final class Attempt implements Graph {
 
   /** Takes memory for the team, until the result is run. */
   public Runnable holdBeyondEnd(long bytes) {
-    MemoryBudget.Account account =
-        services
-            .memory()
-            .open(lifeline.meter() instanceof TransactionMeter meter ? meter.account() : null);
-    account.charge(bytes);
-    return () -> account.shrinkTo(0);
+    return memory.holdBeyondEnd(bytes);
   }
 
   @Override
@@ -471,21 +454,17 @@ public final class Attempt implements Graph {
       speculation.poll();
     }
     caller.reviewRights();
-    chargeWrites();
+    memory.chargeWrites(writes, speculation);
   }
 
   @Override
   public void charge(long bytes) {
-    if (bytes < 0) {
-      memory.release(-bytes);
-    } else {
-      memory.charge(bytes);
-    }
+    memory.charge(bytes);
   }
 
   @Override
   public long memoryLimitBytes() {
-    return memory.mostBytes();
+    return memory.account.mostBytes();
   }
 
   @Override
@@ -525,22 +504,5 @@ public final class Attempt implements Graph {
 
   public Inputs inputs() {
     return inputs;
-  }
-
-  /** A transaction keeps its statements, to replay them, even once the cache has dropped them. */
-  private void chargePlan(PreparedStatement statement) {
-    if (statements.add(statement)) {
-      memory.charge(statement.sizeBytes());
-    }
-  }
-
-  private void chargeWrites() {
-    if (writes.sizeBytes() != chargedWriteBytes) {
-      if (writes.sizeBytes() > MAX_SPECULATIVE_BYTES) {
-        requireUpToDate();
-      }
-      memory.charge(writes.sizeBytes() - chargedWriteBytes);
-      chargedWriteBytes = writes.sizeBytes();
-    }
   }
 }
