@@ -5,8 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -51,9 +49,6 @@ import org.jspecify.annotations.Nullable;
 final class ObjectClient {
   /** A body leaves in these, and each that has left shows that the upload is moving. */
   private static final int SLICE_BYTES = 64 << 10;
-
-  /** The kernel would otherwise take megabytes at once, and hide how fast they leave. */
-  private static final long MAX_UNSENT_BYTES = 4 * SLICE_BYTES;
 
   /** A throttled read of the landmark is repeated, so that it uses up no attempt of its call. */
   private static final int MAX_PROOF_REPEATS = 4;
@@ -234,9 +229,7 @@ final class ObjectClient {
       Channel opened = Sockets.newClient();
       channel = opened;
       address = to;
-      if (Epoll.isAvailable()) {
-        opened.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
-      }
+      Sockets.showProgress(opened);
       if (others.hasNext()) {
         // A silent address must leave the request time for another.
         opened.config().setConnectTimeoutMillis((int) Math.ceilDiv(timeoutMillis, 3));

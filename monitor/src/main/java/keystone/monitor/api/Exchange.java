@@ -84,6 +84,10 @@ final class Exchange {
     return new Reply(status, MediaTypes.PLAIN, body.toString().getBytes(UTF_8));
   }
 
+  Site.Request request() {
+    return request;
+  }
+
   /** What the request's values take. */
   long valueBytes() {
     return valueBytes;

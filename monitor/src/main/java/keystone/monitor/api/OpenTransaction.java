@@ -1,7 +1,5 @@
 package keystone.monitor.api;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,8 +32,7 @@ final class OpenTransaction {
    * What waits between two requests. Its result is the failure that ended the transaction
    * meanwhile.
    */
-  private record Watch(
-      Fiber fiber, Loop.Timer expiry, CompletableFuture<Optional<KeystoneException>> result) {}
+  private record Watch(Fiber fiber, CompletableFuture<Optional<KeystoneException>> result) {}
 
   private final String id = UUID.randomUUID().toString();
   private final Transactions all;
@@ -45,6 +42,8 @@ final class OpenTransaction {
   private final MemoryBudget.Account memory;
   private final Transaction transaction;
   private @Nullable Watch watch;
+  private Loop.Timer expiry = () -> {};
+  private int unendedRequests;
   private boolean busy;
   private boolean mayHaveCommitted;
 
@@ -110,6 +109,22 @@ final class OpenTransaction {
     return request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
   }
 
+  /** It is not idle until its owner's request has arrived whole, and the reply has left. */
+  void stayFor(Site.Request request) {
+    Loop loop = proxyLoop.loop();
+    unendedRequests++;
+    expiry.cancel();
+    request
+        .ended()
+        .thenRunAsync(
+            () -> {
+              if (--unendedRequests == 0 && all.find(id) != null) {
+                expiry = loop.schedule(IDLE.toNanos(), this::expire);
+              }
+            },
+            loop);
+  }
+
   /** Runs the request's statement, if it has one. Any failure of that ends the transaction. */
   Reply serve(Exchange exchange, boolean commits) {
     requireNoCommit();
@@ -117,6 +132,7 @@ final class OpenTransaction {
       expire();
       throw JsonReader.invalid("The transaction was serving another request, and is rolled back");
     }
+    stayFor(exchange.request());
     busy = true;
     mayHaveCommitted = commits;
     boolean staysOpen = false;
@@ -172,14 +188,11 @@ final class OpenTransaction {
             result.complete(Optional.of(e));
           }
         };
-    Loop loop = proxyLoop.loop();
-    watch =
-        new Watch(Fiber.start(loop, waiting), loop.schedule(IDLE.toNanos(), this::expire), result);
+    watch = new Watch(Fiber.start(proxyLoop.loop(), waiting), result);
   }
 
   private void endWatch() {
     if (watch != null) {
-      watch.expiry.cancel();
       watch.fiber.unpark();
       Fiber.await(watch.result)
           .ifPresent(failure -> {
@@ -189,13 +202,13 @@ final class OpenTransaction {
   }
 
   private void expire() {
-    requireNonNull(watch).expiry.cancel();
     forget();
     transaction.terminate(
         new KeystoneException(ErrorCode.TERMINATED, "The client ended the transaction"));
   }
 
   private void forget() {
+    expiry.cancel();
     all.end(id, mayHaveCommitted);
     memory.shrinkTo(0);
   }

@@ -53,6 +53,10 @@ public final class QueryApi implements Site {
         () -> {
           try {
             Identity identity = visitors.signIn(head, proxyLoop);
+            OpenTransaction transaction = owned(head, identity);
+            if (transaction != null) {
+              transaction.proxyLoop().loop().execute(() -> transaction.stayFor(head));
+            }
             return new BodyAllowance(head, openMemory(head, identity, proxyLoop));
           } catch (KeystoneException e) {
             return _ -> Optional.of(forOrigin(head, Exchange.failure(e)));

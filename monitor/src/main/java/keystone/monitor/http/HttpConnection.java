@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import keystone.wire.netty.Sockets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
   /** Speaks HTTP on a new channel, to clients whose {@code Host} header passes the test. */
   public static void serve(Channel channel, Site site, Predicate<String> hosts) {
+    Sockets.showProgress(channel);
     channel
         .pipeline()
         .addLast(

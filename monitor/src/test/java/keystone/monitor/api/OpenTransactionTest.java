@@ -21,6 +21,8 @@ import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OpenTransactionTest {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -32,17 +34,7 @@ final class OpenTransactionTest {
               loop, loop, List.of(new Address("directory", 1)), null, TransactionLimits.DEFAULT)
           .newLoop(loop, loop);
   private final MemoryBudget budget = new MemoryBudget(16 << 20);
-  private final Site.Request request =
-      new Site.Request(
-          "",
-          false,
-          HttpMethod.POST,
-          "",
-          EmptyHttpHeaders.INSTANCE,
-          new byte[0],
-          null,
-          new CompletableFuture<>(),
-          new CompletableFuture<>());
+  private final Site.Request request = newRequest();
 
   @Test
   void aRequestThatOverlapsACommitIsNotToldOfARollback() {
@@ -57,6 +49,49 @@ final class OpenTransactionTest {
           .hasMessageContaining("is committing");
     }
     assertThat(simulation.await(commit, PATIENCE).status()).isEqualTo(HttpResponseStatus.ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {59, 61})
+  void theIdleMinuteBeginsOnceTheReplyHasLeft(int idleSeconds) {
+    OpenTransaction open = simulation.await(Fiber.submit(loop, this::begin), PATIENCE);
+    simulation.runFor(Duration.ofMinutes(2));
+    request.ended().complete(null);
+    simulation.runFor(Duration.ofSeconds(idleSeconds));
+
+    assertThat(commits(open)).isEqualTo(idleSeconds < 60);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {59, 61})
+  void itIsNotIdleWhileARequestArrives(int idleSeconds) {
+    OpenTransaction open = simulation.await(Fiber.submit(loop, this::begin), PATIENCE);
+    Site.Request next = newRequest();
+    loop.execute(() -> open.stayFor(next));
+    request.ended().complete(null);
+    simulation.runFor(Duration.ofMinutes(2));
+    next.ended().complete(null);
+    simulation.runFor(Duration.ofSeconds(idleSeconds));
+
+    assertThat(commits(open)).isEqualTo(idleSeconds < 60);
+  }
+
+  private boolean commits(OpenTransaction open) {
+    CompletableFuture<Reply> commit = Fiber.submit(loop, () -> open.serve(exchange(), true));
+    return simulation.await(commit.handle((_, failure) -> failure == null), PATIENCE);
+  }
+
+  private static Site.Request newRequest() {
+    return new Site.Request(
+        "",
+        false,
+        HttpMethod.POST,
+        "",
+        EmptyHttpHeaders.INSTANCE,
+        new byte[0],
+        null,
+        new CompletableFuture<>(),
+        new CompletableFuture<>());
   }
 
   private OpenTransaction begin() {

@@ -37,6 +37,7 @@ public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int BACKLOG = 4096;
   private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3000;
+  private static final long MAX_UNSENT_BYTES = 256 << 10;
 
   // Linux's struct tcp_info, as far as tcpi_dsack_dups. What an older kernel lacks reads as zero.
   private static final RawUnixChannelOption TCP_INFO =
@@ -124,6 +125,13 @@ public final class Sockets {
   /** An unconnected socket, of the kind that a {@link NettyLoop} can register. */
   public static Channel newClient() {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  /** The kernel would otherwise take megabytes at once, and hide how fast they leave. */
+  public static void showProgress(Channel channel) {
+    if (channel instanceof EpollSocketChannel) {
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+    }
   }
 
   /** Breaks a connection that is cut off, so that TCP's back-off cannot outlast the cut. */
