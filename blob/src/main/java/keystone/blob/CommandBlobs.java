@@ -14,6 +14,9 @@ import keystone.wire.netty.NettyLoop;
  * carries, waits for a store that is slow, and gives up on one that is silent.
  */
 public final class CommandBlobs extends ForwardingBlobStore {
+  /** How long a command bears a store that is silent, or fails. */
+  public static final int PATIENCE_SECONDS = 30;
+
   private final NettyLoop loop;
 
   private CommandBlobs(BlobStore store, NettyLoop loop) {
@@ -33,9 +36,8 @@ public final class CommandBlobs extends ForwardingBlobStore {
 
   private static BlobStore open(S3Settings settings, BiFunction<BlobStore, Loop, BlobStore> pace) {
     NettyLoop loop = new NettyLoop("blobs");
-    return new CommandBlobs(
-        new WatchedStore(pace.apply(S3BlobStore.openAwaitingRestarts(settings, loop), loop), loop),
-        loop);
+    BlobStore paced = pace.apply(S3BlobStore.openAwaitingRestarts(settings, loop), loop);
+    return new CommandBlobs(new WatchedStore(paced, S3BlobStore.open(settings, loop), loop), loop);
   }
 
   @Override

@@ -2,6 +2,7 @@ package keystone.blob;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 
@@ -11,6 +12,8 @@ import java.util.zip.CRC32C;
  * @param store sends every name to this server
  */
 public record Endpoint(String bucket, String address, BlobStore store) {
+  private static final String PROBE = "probe";
+
   /**
    * Which of so many servers has an object. This is part of the stored format: a different function
    * would look on the wrong one.
@@ -26,9 +29,19 @@ public record Endpoint(String bucket, String address, BlobStore store) {
 
   /** Makes a small read. That there is no such object is as good an answer as any. */
   public CompletableFuture<Boolean> answersWithin(long millis) {
-    return store
-        .get("probe", 0, 1, new Urgency(Priority.LOOKUP, millis))
+    return probeRead(millis)
         .handle((_, failure) -> failure == null || !BlobException.of(failure).isSilence());
+  }
+
+  /** Reads a byte of an object that does not exist. */
+  public CompletableFuture<?> probeRead(long millis) {
+    return store.get(PROBE, 0, 1, new Urgency(Priority.LOOKUP, millis));
+  }
+
+  /** Sends one byte as a part of an upload, which is then aborted, so that no object is made. */
+  public CompletableFuture<?> probeUpload() {
+    BlobUpload upload = store.upload(PROBE, Priority.DURABILITY);
+    return upload.write(ByteBuffer.allocate(1)).whenComplete((_, _) -> upload.abort());
   }
 
   @Override

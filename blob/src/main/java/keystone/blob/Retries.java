@@ -1,9 +1,11 @@
 package keystone.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Tries a request again. A caller that completes the result itself stops further attempts. */
@@ -14,26 +16,41 @@ public final class Retries {
 
   /** With growing pauses, for as long as its failures are retryable. */
   public static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> request) {
+    return of(request, () -> false);
+  }
+
+  /**
+   * The same, for a request that may be a command's.
+   *
+   * @param isAwaited whether to go on until it has been failing for as long as a command waits
+   */
+  public static <T> CompletableFuture<T> of(
+      Supplier<CompletableFuture<T>> request, BooleanSupplier isAwaited) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    attempt(request, 1, result);
+    attempt(request, isAwaited, 1, 0, result);
     return result;
   }
 
   private static <T> void attempt(
-      Supplier<CompletableFuture<T>> request, int number, CompletableFuture<T> result) {
+      Supplier<CompletableFuture<T>> request, BooleanSupplier isAwaited, int number, long failingSinceNanos, CompletableFuture<T> result) {
     if (result.isDone()) {
       return;
     }
     request
         .get()
         .whenComplete((value, failure) -> {
+          long sinceNanos = number == 1 ? System.nanoTime() : failingSinceNanos;
+          boolean mayGoOn =
+              number < MAX_ATTEMPTS
+                  || (isAwaited.getAsBoolean() && System.nanoTime() - sinceNanos < SECONDS.toNanos(CommandBlobs.PATIENCE_SECONDS));
           if (failure == null) {
             result.complete(value);
-          } else if (number == MAX_ATTEMPTS || !BlobException.of(failure).retryable()) {
+          } else if (!mayGoOn || !BlobException.of(failure).retryable()) {
             result.completeExceptionally(BlobException.of(failure));
           } else {
-            backOff(number)
-                .thenRun(() -> attempt(request, number + 1, result))
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, pauseMillis(Math.min(number, MAX_ATTEMPTS - 1)), MILLISECONDS)
+                .thenRun(() -> attempt(request, isAwaited, number + 1, sinceNanos, result))
                 .exceptionally(thrown -> {
                   result.completeExceptionally(BlobException.of(thrown));
                   return null;
@@ -45,10 +62,5 @@ public final class Retries {
   /** How long to wait after an attempt has failed. They count from 1. */
   public static long pauseMillis(int attempt) {
     return ThreadLocalRandom.current().nextLong(10L << attempt, 20L << attempt);
-  }
-
-  private static CompletableFuture<?> backOff(int attempt) {
-    return new CompletableFuture<Boolean>()
-        .completeOnTimeout(true, pauseMillis(attempt), MILLISECONDS);
   }
 }

@@ -3,6 +3,7 @@ package keystone.blob.s3;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
@@ -16,11 +17,18 @@ import org.jspecify.annotations.Nullable;
 /** Holds back each change to one server until its guard allows it, and longer after a failure. */
 final class GuardedEndpoint {
   private final int position;
+  private final BooleanSupplier isAwaited;
   private final AtomicLong failures = new AtomicLong();
   private final AtomicLong confirmedFailures = new AtomicLong();
   private volatile WriteGuard guard = WriteGuard.NONE;
 
-  GuardedEndpoint(int position) {
+  /**
+   * Makes one that allows everything until it is given a guard.
+   *
+   * @param isAwaited as for {@link Retries}
+   */
+  GuardedEndpoint(int position, BooleanSupplier isAwaited) {
+    this.isAwaited = isAwaited;
     this.position = position;
   }
 
@@ -79,7 +87,7 @@ final class GuardedEndpoint {
 
       @Override
       public CompletableFuture<Void> finish() {
-        return Retries.of(() -> confirm()).thenCompose(_ -> put(name, upload::finish));
+        return Retries.of(() -> confirm(), isAwaited).thenCompose(_ -> put(name, upload::finish));
       }
 
       @Override

@@ -253,7 +253,6 @@ final class ObjectClient {
               opened.close();
               unreachable(connected.cause());
             } else if (current != null) {
-              addresses.reached(endpoint);
               opened.pipeline().addLast(this);
               write(opened, current);
             }
@@ -270,6 +269,9 @@ final class ObjectClient {
       Exchange asked = proof;
       Call answered = asked == null ? call : asked;
       if (message instanceof HttpResponse head) {
+        if (!reused) {
+          addresses.reached(endpoint);
+        }
         answered.onHead(head);
         // A server that refuses a PUT may not have read its body.
         keepAlive =

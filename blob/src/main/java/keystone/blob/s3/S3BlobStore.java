@@ -80,7 +80,7 @@ public final class S3BlobStore implements BlobStore {
     this.ownsLoop = ownsLoop;
     this.settings = settings;
     this.guarded =
-        IntStream.range(0, settings.endpoints().size()).mapToObj(GuardedEndpoint::new).toList();
+        IntStream.range(0, settings.endpoints().size()).mapToObj(at -> new GuardedEndpoint(at, () -> isAwaited(at))).toList();
     this.byEndpoint =
         settings.endpoints().stream()
             .map(at ->
@@ -99,7 +99,10 @@ public final class S3BlobStore implements BlobStore {
     return new S3BlobStore(settings, loop, false, new StoreAddresses());
   }
 
-  /** The same, but a request keeps dialling a server that has stopped, until its time is up. */
+  /**
+   * The same, for a command. A request keeps dialling a server that has stopped, until its time is
+   * up, and one that fails is tried for as long as a command waits.
+   */
   public static S3BlobStore openAwaitingRestarts(S3Settings settings, NettyLoop loop) {
     S3BlobStore store = open(settings, loop);
     store.addresses.awaitRestarts();
@@ -144,7 +147,7 @@ public final class S3BlobStore implements BlobStore {
     return Retries.of(() ->
             guarded
                 .get(endpoint)
-                .delete(() -> send(endpoint, Exchange.delete(name), timeoutMillisFor(0), 0)))
+                .delete(() -> send(endpoint, Exchange.delete(name), timeoutMillisFor(0), 0)), () -> isAwaited(endpoint))
         .handle((_, failure) -> {
           // S3 answers 204 for an object that is not there, and some other stores 404.
           if (failure != null && BlobException.of(failure).kind() != BlobException.Kind.MISSING) {
@@ -253,7 +256,11 @@ public final class S3BlobStore implements BlobStore {
         new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE));
     return Retries.of(() ->
         timeout.attempt(
-            millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))));
+            millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))), () -> isAwaited(endpointOf(put.name)));
+  }
+
+  private boolean isAwaited(int endpoint) {
+    return addresses.isAwaited(byEndpoint.get(endpoint).route().bucket());
   }
 
   private CompletableFuture<byte[]> send(
@@ -325,6 +332,6 @@ public final class S3BlobStore implements BlobStore {
     return new SdkCaller(
         clients.thenApply(loaded -> loaded.forEndpoint(endpoint)),
         byEndpoint.get(endpoint),
-        starter);
+        starter, () -> isAwaited(endpoint));
   }
 }

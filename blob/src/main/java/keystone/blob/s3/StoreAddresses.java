@@ -59,7 +59,7 @@ final class StoreAddresses {
     reached.add(endpoint);
   }
 
-  /** One that has never taken a connection is more likely mistyped than restarting. */
+  /** One that has never answered is more likely mistyped than restarting. */
   boolean isAwaited(URI endpoint) {
     return awaitsRestarts && reached.contains(endpoint);
   }

@@ -22,13 +22,30 @@ import keystone.runtime.Loop;
 public final class WatchedStore extends ForwardingBlobStore {
   private final BlobStore below;
   private final Loop loop;
-  private final List<SilenceWatch> watches;
+  private final List<Watches> watches;
 
-  public WatchedStore(BlobStore below, Loop loop) {
-    this(below, loop, below.endpoints().stream().map(at -> new SilenceWatch(loop, at)).toList());
+  /** Those of one endpoint. */
+  private record Watches(SilenceWatch all, SilenceWatch uploads) {}
+
+  /**
+   * Watches each of a store's endpoints.
+   *
+   * @param direct the same bucket, whose uploads wait for nothing and soon fail, for probes
+   */
+  public WatchedStore(BlobStore below, BlobStore direct, Loop loop) {
+    this(below, loop, watchesOf(below.endpoints(), direct.endpoints(), loop));
   }
 
-  private WatchedStore(BlobStore below, Loop loop, List<SilenceWatch> watches) {
+  private static List<Watches> watchesOf(List<Endpoint> below, List<Endpoint> direct, Loop loop) {
+    List<Watches> watches = new ArrayList<>();
+    for (Endpoint at : below) {
+      SilenceWatch all = SilenceWatch.ofAllRequests(loop, at);
+      watches.add(new Watches(all, SilenceWatch.ofUploads(loop, direct.get(watches.size()), all)));
+    }
+    return watches;
+  }
+
+  private WatchedStore(BlobStore below, Loop loop, List<Watches> watches) {
     super(below);
     this.below = below;
     this.loop = loop;
@@ -42,7 +59,7 @@ public final class WatchedStore extends ForwardingBlobStore {
 
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
-    return send(name, () -> below.put(name, content, priority));
+    return sendUpload(name, () -> below.put(name, content, priority));
   }
 
   @Override
@@ -53,7 +70,7 @@ public final class WatchedStore extends ForwardingBlobStore {
 
       @Override
       public CompletableFuture<Void> write(ByteBuffer part) {
-        CompletableFuture<Void> written = send(name, () -> upload.write(part));
+        CompletableFuture<Void> written = sendUpload(name, () -> upload.write(part));
         parts = CompletableFuture.allOf(parts, written);
         return written;
       }
@@ -64,9 +81,10 @@ public final class WatchedStore extends ForwardingBlobStore {
         return parts.thenCompose(_ -> send(name, upload::finish));
       }
 
+      // It waits for the parts that are under way.
       @Override
       public CompletableFuture<Void> abort() {
-        return send(name, upload::abort);
+        return sendUpload(name, upload::abort);
       }
     };
   }
@@ -78,7 +96,7 @@ public final class WatchedStore extends ForwardingBlobStore {
 
   @Override
   public CompletableFuture<List<BlobInfo>> list(String prefix) {
-    return send(watches, () -> below.list(prefix));
+    return send(watches.stream().map(Watches::all).toList(), () -> below.list(prefix));
   }
 
   @Override
@@ -97,7 +115,16 @@ public final class WatchedStore extends ForwardingBlobStore {
   }
 
   private <T> CompletableFuture<T> send(String name, Supplier<CompletableFuture<T>> request) {
-    return send(List.of(watches.get(Endpoint.indexOf(name, watches.size()))), request);
+    return send(List.of(watchesOf(name).all), request);
+  }
+
+  private <T> CompletableFuture<T> sendUpload(String name, Supplier<CompletableFuture<T>> request) {
+    Watches both = watchesOf(name);
+    return send(List.of(both.all, both.uploads), request);
+  }
+
+  private Watches watchesOf(String name) {
+    return watches.get(Endpoint.indexOf(name, watches.size()));
   }
 
   private <T> CompletableFuture<T> send(

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class GuardedEndpointTest {
-  private final GuardedEndpoint endpoint = new GuardedEndpoint(0);
+  private final GuardedEndpoint endpoint = new GuardedEndpoint(0, () -> false);
   private final List<CompletableFuture<Boolean>> looks = new ArrayList<>();
   private Change change = Change.PUT;
   private int sent;

@@ -38,10 +38,11 @@ final class CommandPatienceTest {
   private final Loop loop = simulation.newProcess("command");
   private final MemoryBlobStore objects = new MemoryBlobStore(loop);
   private final BlobStore link = new Link();
-  private final BlobStore copying = new WatchedStore(BlobScheduler.forFixedNames(link, loop), loop);
-  private final BlobStore uploading = new WatchedStore(new PacedUploads(link, loop, loop), loop);
+  private final BlobStore copying = new WatchedStore(BlobScheduler.forFixedNames(link, loop), link, loop);
+  private final BlobStore uploading = new WatchedStore(new PacedUploads(link, loop, loop), link, loop);
   private long latencyMillis = 20;
   private long bytesPerMilli = 1 << 30;
+  private long uploadDelayMillis;
   private long linkFreeAtMillis;
   private long longestPutMillis;
 
@@ -69,15 +70,69 @@ final class CommandPatienceTest {
 
   @Test
   void queuedReadsFailWithTheFirstThatIsTriedInVain() {
+    // Its probes are answered, so the watch does not end the reads.
     SimulatedLink failing = new SimulatedLink(objects, loop);
     failing.failure = BlobException.Kind.THROTTLED;
-    BlobStore store = new WatchedStore(BlobScheduler.forFixedNames(failing, loop), loop);
+    BlobStore largeReadsFail =
+        new ForwardingBlobStore(failing) {
+          @Override
+          public List<Endpoint> endpoints() {
+            return objects.endpoints();
+          }
+        };
+    BlobStore store = new WatchedStore(BlobScheduler.forFixedNames(largeReadsFail, loop), objects, loop);
     List<CompletableFuture<byte[]>> reads =
         NAMES.stream().map(name -> store.get(name, 0, 2 << 20, Urgency.DURABILITY)).toList();
 
     simulation.runFor(Duration.ofSeconds(32));
 
     assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void uploadsThatHangFailAfterHalfAMinuteThoughReadsAreAnswered() {
+    uploadDelayMillis = NEVER_MILLIS;
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+    for (BlobStore store : List.of(copying, uploading, copying.endpoints().getLast().store())) {
+      requests.addAll(putAll(store, 1 << 20));
+      BlobUpload upload = store.upload(NAME, Priority.DURABILITY);
+      requests.addAll(List.of(upload.write(ByteBuffer.allocate(1)), upload.abort()));
+    }
+
+    simulation.runFor(Duration.ofSeconds(29));
+    assertThat(requests).noneMatch(CompletableFuture::isDone);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    for (CompletableFuture<?> request : requests) {
+      assertThat(request.exceptionNow()).hasMessageContaining("second has taken no upload for 30 s");
+    }
+    CompletableFuture<Void> tidying = copying.delete(NAME);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(tidying).isCompleted();
+  }
+
+  @Test
+  void anUploadOfMinutesIsWaitedForAndItsProbesStoreNothing() {
+    bytesPerMilli = 20;
+    CompletableFuture<Void> put =
+        uploading.put(NAME, ByteBuffer.allocate(4 << 20), Priority.DURABILITY);
+
+    simulation.runFor(Duration.ofMinutes(4));
+
+    assertThat(put).isCompleted();
+    assertThat(objects.names()).containsExactly(NAME);
+  }
+
+  @Test
+  void anUploadOutlastsASilenceOfNearlyHalfAMinute() {
+    latencyMillis = 40_000;
+    CompletableFuture<Void> put = uploading.put(NAME, ByteBuffer.allocate(1), Priority.DURABILITY);
+    simulation.runFor(Duration.ofSeconds(27));
+    latencyMillis = 20;
+
+    simulation.runFor(Duration.ofSeconds(14));
+
+    assertThat(put).isCompleted();
   }
 
   @Test
@@ -161,7 +216,7 @@ final class CommandPatienceTest {
       long nowMillis = Duration.ofNanos(simulation.nowNanos()).toMillis();
       linkFreeAtMillis =
           Math.max(linkFreeAtMillis, nowMillis) + content.remaining() / bytesPerMilli;
-      long millis = linkFreeAtMillis - nowMillis + latencyMillis;
+      long millis = linkFreeAtMillis - nowMillis + latencyMillis + uploadDelayMillis;
       longestPutMillis = Math.max(longestPutMillis, millis);
       return after(millis).thenCompose(_ -> super.put(name, content, priority));
     }
@@ -170,7 +225,7 @@ final class CommandPatienceTest {
     public BlobUpload upload(String name, Priority priority) {
       return new QueuedUpload(
           super.upload(name, priority),
-          (_, part) -> after(latencyMillis).thenCompose(_ -> part.get()));
+          (_, part) -> after(latencyMillis + uploadDelayMillis).thenCompose(_ -> part.get()));
     }
 
     @Override

@@ -64,7 +64,7 @@ record RestoreMarks(BlobStore blobs, HistoryLayout history, long source) {
     int size = Math.toIntExact(mark.sizeBytes());
     ByteReader in =
         new ByteReader(
-            Copies.await(Retries.of(() -> blobs.get(mark.name(), 0, size, Replay.PATIENT))));
+            Copies.await(Retries.of(() -> blobs.get(mark.name(), 0, size, Replay.PATIENT), () -> true)));
     in.readFormat(mark.name(), FORMAT);
     return new Mark(in.readBoolean(), in.readList(ByteReader::readString));
   }

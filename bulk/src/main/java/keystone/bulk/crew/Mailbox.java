@@ -74,7 +74,7 @@ final class Mailbox {
   }
 
   private byte[] get(String name, long offset, int length) {
-    return await(Retries.of(() -> blobs.get(name, offset, length, Urgency.BACKGROUND)));
+    return await(Retries.of(() -> blobs.get(name, offset, length, Urgency.BACKGROUND), () -> true));
   }
 
   /** The partition only chooses who deletes what is left behind. */
