@@ -74,7 +74,13 @@ final class BucketReach {
     }
   }
 
-  boolean isCutOff(NodeInfo node) {
+  /** In an outage for all, no flush is lost by a hand-over, and the node may have the data. */
+  boolean mayTakeOver(NodeInfo node, int partition) {
+    ClusterImage image = state.image();
+    return !isCutOff(node) || isCutOff(image.node(image.placement(partition).primary().node()));
+  }
+
+  private boolean isCutOff(NodeInfo node) {
     return finds(node, Usability.UNUSABLE);
   }
 

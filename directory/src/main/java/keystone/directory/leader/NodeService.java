@@ -155,7 +155,7 @@ final class NodeService {
       case PartitionRequest.IndexBuilt built -> indexBuilds.add(built);
       case PartitionRequest.ReportLoad load -> balancer.reportLoad(load);
       case PartitionRequest.OfferToLead _ -> {
-        if (!bucketReach.isCutOff(node)) {
+        if (bucketReach.mayTakeOver(node, request.partition())) {
           balancer.offerToLead(node.id(), request.partition());
         }
       }
