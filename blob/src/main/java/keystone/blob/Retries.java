@@ -32,7 +32,11 @@ public final class Retries {
   }
 
   private static <T> void attempt(
-      Supplier<CompletableFuture<T>> request, BooleanSupplier isAwaited, int number, long failingSinceNanos, CompletableFuture<T> result) {
+      Supplier<CompletableFuture<T>> request,
+      BooleanSupplier isAwaited,
+      int number,
+      long failingSinceNanos,
+      CompletableFuture<T> result) {
     if (result.isDone()) {
       return;
     }
@@ -42,14 +46,17 @@ public final class Retries {
           long sinceNanos = number == 1 ? System.nanoTime() : failingSinceNanos;
           boolean mayGoOn =
               number < MAX_ATTEMPTS
-                  || (isAwaited.getAsBoolean() && System.nanoTime() - sinceNanos < SECONDS.toNanos(CommandBlobs.PATIENCE_SECONDS));
+                  || (isAwaited.getAsBoolean()
+                      && System.nanoTime() - sinceNanos
+                          < SECONDS.toNanos(CommandBlobs.PATIENCE_SECONDS));
           if (failure == null) {
             result.complete(value);
           } else if (!mayGoOn || !BlobException.of(failure).retryable()) {
             result.completeExceptionally(BlobException.of(failure));
           } else {
             new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, pauseMillis(Math.min(number, MAX_ATTEMPTS - 1)), MILLISECONDS)
+                .completeOnTimeout(
+                    true, pauseMillis(Math.min(number, MAX_ATTEMPTS - 1)), MILLISECONDS)
                 .thenRun(() -> attempt(request, isAwaited, number + 1, sinceNanos, result))
                 .exceptionally(thrown -> {
                   result.completeExceptionally(BlobException.of(thrown));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
-import keystone.node.replica.NodeSettings;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Urgency;
 import keystone.blob.cache.DiskCache;
 import keystone.node.SimCluster.Machine;
+import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork.Uplink;
 import keystone.store.StoreSettings;
 import keystone.wire.storage.Read;
@@ -27,7 +27,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The bucket is down, and only the primary's disk has a partition's segments (P8c, P16). */
 final class BenchedInOutageTest {
   /** The room that unflushed writes leave goes to segments, so it must be less than those take. */
-  private static final NodeSettings SETTINGS = new NodeSettings(16 << 10, 1 << 10, 4 << 10, 256, Duration.ofMillis(500), Duration.ofSeconds(3), Duration.ofSeconds(2));
+  private static final NodeSettings SETTINGS =
+      new NodeSettings(
+          16 << 10,
+          1 << 10,
+          4 << 10,
+          256,
+          Duration.ofMillis(500),
+          Duration.ofSeconds(3),
+          Duration.ofSeconds(2));
 
   private final SimCluster cluster = new SimCluster(5, 3, 1, SETTINGS);
   private final Machine first = cluster.primaryOf(0);
@@ -50,7 +58,10 @@ final class BenchedInOutageTest {
     assertThat(cluster.primaryOf(0)).isSameAs(first);
     // The client's repeats would each begin a standby's wait for its primary again.
     Set<Long> asked = new HashSet<>();
-    cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof Read read) || asked.add(read.requestId()));
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, sent) -> !(sent instanceof Read read) || asked.add(read.requestId()));
     down = true;
     cluster.machines.forEach(machine -> machine.blobsReachable = false);
   }

@@ -80,7 +80,9 @@ public final class S3BlobStore implements BlobStore {
     this.ownsLoop = ownsLoop;
     this.settings = settings;
     this.guarded =
-        IntStream.range(0, settings.endpoints().size()).mapToObj(at -> new GuardedEndpoint(at, () -> isAwaited(at))).toList();
+        IntStream.range(0, settings.endpoints().size())
+            .mapToObj(at -> new GuardedEndpoint(at, () -> isAwaited(at)))
+            .toList();
     this.byEndpoint =
         settings.endpoints().stream()
             .map(at ->
@@ -144,10 +146,12 @@ public final class S3BlobStore implements BlobStore {
   }
 
   private CompletableFuture<Void> delete(int endpoint, String name) {
-    return Retries.of(() ->
-            guarded
-                .get(endpoint)
-                .delete(() -> send(endpoint, Exchange.delete(name), timeoutMillisFor(0), 0)), () -> isAwaited(endpoint))
+    return Retries.of(
+            () ->
+                guarded
+                    .get(endpoint)
+                    .delete(() -> send(endpoint, Exchange.delete(name), timeoutMillisFor(0), 0)),
+            () -> isAwaited(endpoint))
         .handle((_, failure) -> {
           // S3 answers 204 for an object that is not there, and some other stores 404.
           if (failure != null && BlobException.of(failure).kind() != BlobException.Kind.MISSING) {
@@ -254,9 +258,11 @@ public final class S3BlobStore implements BlobStore {
       Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> guard) {
     UploadTimeout timeout =
         new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE));
-    return Retries.of(() ->
-        timeout.attempt(
-            millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))), () -> isAwaited(endpointOf(put.name)));
+    return Retries.of(
+        () ->
+            timeout.attempt(
+                millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))),
+        () -> isAwaited(endpointOf(put.name)));
   }
 
   private boolean isAwaited(int endpoint) {
@@ -332,6 +338,7 @@ public final class S3BlobStore implements BlobStore {
     return new SdkCaller(
         clients.thenApply(loaded -> loaded.forEndpoint(endpoint)),
         byEndpoint.get(endpoint),
-        starter, () -> isAwaited(endpoint));
+        starter,
+        () -> isAwaited(endpoint));
   }
 }

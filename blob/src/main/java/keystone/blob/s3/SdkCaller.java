@@ -14,7 +14,11 @@ import software.amazon.awssdk.services.s3.S3AsyncClient;
  * @param starter signing hashes the whole body, which must not happen on a caller's event loop
  * @param isAwaited as for {@link Retries}
  */
-record SdkCaller(CompletableFuture<S3AsyncClient> client, S3Errors errors, Executor starter, BooleanSupplier isAwaited) {
+record SdkCaller(
+    CompletableFuture<S3AsyncClient> client,
+    S3Errors errors,
+    Executor starter,
+    BooleanSupplier isAwaited) {
   /** Sends a request for an object, or with an empty name for the bucket, and tries it again. */
   <T> CompletableFuture<T> call(
       String name, Function<S3AsyncClient, CompletableFuture<T>> request) {

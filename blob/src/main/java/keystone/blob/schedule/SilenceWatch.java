@@ -15,9 +15,9 @@ import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fails a command's requests to one endpoint once none of their kind has succeeded for half a minute. A
- * request may be slow only because it is large or queued, so probes ask meanwhile. For one loop,
- * but any thread may call {@link #hasGivenUp} and {@link #failure}.
+ * Fails a command's requests to one endpoint once none of their kind has succeeded for half a
+ * minute. A request may be slow only because it is large or queued, so probes ask meanwhile. For
+ * one loop, but any thread may call {@link #hasGivenUp} and {@link #failure}.
  */
 final class SilenceWatch {
   /** A request that is answered promptly needs no probe. */

@@ -38,8 +38,10 @@ final class CommandPatienceTest {
   private final Loop loop = simulation.newProcess("command");
   private final MemoryBlobStore objects = new MemoryBlobStore(loop);
   private final BlobStore link = new Link();
-  private final BlobStore copying = new WatchedStore(BlobScheduler.forFixedNames(link, loop), link, loop);
-  private final BlobStore uploading = new WatchedStore(new PacedUploads(link, loop, loop), link, loop);
+  private final BlobStore copying =
+      new WatchedStore(BlobScheduler.forFixedNames(link, loop), link, loop);
+  private final BlobStore uploading =
+      new WatchedStore(new PacedUploads(link, loop, loop), link, loop);
   private long latencyMillis = 20;
   private long bytesPerMilli = 1 << 30;
   private long uploadDelayMillis;
@@ -80,7 +82,8 @@ final class CommandPatienceTest {
             return objects.endpoints();
           }
         };
-    BlobStore store = new WatchedStore(BlobScheduler.forFixedNames(largeReadsFail, loop), objects, loop);
+    BlobStore store =
+        new WatchedStore(BlobScheduler.forFixedNames(largeReadsFail, loop), objects, loop);
     List<CompletableFuture<byte[]>> reads =
         NAMES.stream().map(name -> store.get(name, 0, 2 << 20, Urgency.DURABILITY)).toList();
 
@@ -104,7 +107,8 @@ final class CommandPatienceTest {
     simulation.runFor(Duration.ofSeconds(2));
 
     for (CompletableFuture<?> request : requests) {
-      assertThat(request.exceptionNow()).hasMessageContaining("second has taken no upload for 30 s");
+      assertThat(request.exceptionNow())
+          .hasMessageContaining("second has taken no upload for 30 s");
     }
     CompletableFuture<Void> tidying = copying.delete(NAME);
     simulation.runFor(Duration.ofSeconds(1));

@@ -64,7 +64,8 @@ record RestoreMarks(BlobStore blobs, HistoryLayout history, long source) {
     int size = Math.toIntExact(mark.sizeBytes());
     ByteReader in =
         new ByteReader(
-            Copies.await(Retries.of(() -> blobs.get(mark.name(), 0, size, Replay.PATIENT), () -> true)));
+            Copies.await(
+                Retries.of(() -> blobs.get(mark.name(), 0, size, Replay.PATIENT), () -> true)));
     in.readFormat(mark.name(), FORMAT);
     return new Mark(in.readBoolean(), in.readList(ByteReader::readString));
   }
