@@ -284,6 +284,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P7q | A half that is only prepared counts as missing | `EarlierReleaseFolderTest` |
 | P8c1 | A backup leads without having offered to | `BalancerTest` |
 | P8c2 | A node offers to lead while it is cold | `MoveTest` |
+| P8c3 | In an outage of the bucket, a benched primary does not take its partitions back | `BenchedInOutageTest` |
+| P8c4 | In an outage of the bucket, a node offers to lead what it has never served | `BenchedInOutageTest` |
 | P10b1 | A late link between two nodes is left in their sets | `BenchingTest` |
 | P10b2 | Links are blamed though many nodes are complained of | `BenchingTest` |
 | P10c | Nodes are benched in turn though lapses are widespread | `BusyCoresTest` |
@@ -302,6 +304,7 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P15a | A new leader evens out load before it knows what partitions weigh | `BalancerTest` |
 | P16 | A primary that cannot flush keeps the lead | `UnfitPrimaryTest` |
 | P16a | A node whose uploads fail counts as usable | `HangingUploadsTest` |
+| P16b | Offers to lead are ignored in an outage of the bucket for all | `BenchedInOutageTest` |
 | F1 | A flush passes a pending transaction's snapshot | The simulator |
 | F2a | A manifest is installed before it is replicated | The simulator |
 | F2b | The cut drops what committed above the flush | The simulator |

@@ -28,7 +28,7 @@ minutes in all. That was a regression. Queued reads now fail with the first that
 attempts in 5 s. A command's request now keeps dialling a server that it has reached before. A case of `CommandPatienceTest` and
 `RestartingStoreTest` show these.
 
-**Limits.** A gateway that answers with errors while its store restarts still uses those attempts up. A store that answers reads and lets every upload hang still looks like a slow one. The storm of backups in which none ended for seven
+**Limits.** A gateway's errors, and uploads that hang, took [another fix](030-found-uploads-had-their-own-patience.md). The storm of backups in which none ended for seven
 minutes fits the first row, but it was seen once and its cause was never established.
 
 **Tests.** `CommandPatienceTest`, in simulated time. Four of its cases failed with the watch, the pacing and the change of rule taken out.

@@ -31,8 +31,8 @@ The cost is that such writes are only on their three nodes for up to a minute lo
 not run, and small merges and deletes are not paced. One pair of runs at `--size 0.5 --rate 1500`, on a busy machine, showed no clear gain: each had four
 seconds over 100 ms after the outage, and the worst p99 was 449 ms before and 369 after.
 
-**A lead.** In the second of those, a node was benched for half a second, 27 s into the outage. Just then 80 requests were refused for segments that were
-not cached, and the p99 stayed near 300 ms until the bucket returned. Benching may hand a partition to a copy that cannot load it. That was not examined.
+**Another bug.** In the second of those, a node was benched for half a second, 27 s into the outage. Just then 80 requests were refused for segments that were
+not cached, and the p99 stayed near 300 ms until the bucket returned. [Its own entry](030-found-benched-primary-stayed-out-in-an-outage.md) has the cause.
 
 ## Relatives that did not show
 
