@@ -121,7 +121,17 @@ public final class Clearance {
     Set<String> calls = statement.onlySystemChanges();
     if (calls.isEmpty()
         || (principal().rights.mustChangePassword() && !SETTING_PASSWORDS.containsAll(calls))) {
-      admit(statement.kind());
+      // A change of expiry counts as a write, but has its own privilege.
+      boolean manages =
+          statement.isCommand() && principal().rights.allows(Action.ALL_DBMS_PRIVILEGES);
+      admit(manages ? PreparedStatement.Kind.ADMINISTRATIVE : statement.kind());
+    }
+  }
+
+  /** Throws if the user may only read, and so has no business with its team's idempotency keys. */
+  public void admitKey() {
+    if (!principal().managesSome) {
+      admit(PreparedStatement.Kind.WRITE);
     }
   }
 

@@ -16,6 +16,7 @@ final class Principal {
   final boolean readsAll;
   final boolean writesAll;
   final boolean writesSome;
+  final boolean managesSome;
   final Set<String> labelsDecidingWrites;
   final Set<String> labelsDecidingReads;
   private @Nullable VisibleGraph graph;
@@ -30,6 +31,7 @@ final class Principal {
     writesSome =
         Stream.concat(rights.granted().stream(), rights.limited().stream())
             .anyMatch(grant -> Rights.WRITES.stream().anyMatch(grant.action()::includes));
+    managesSome = rights.allowsSomeCommand();
   }
 
   /** Only for one that does not read all. */

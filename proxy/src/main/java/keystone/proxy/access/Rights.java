@@ -58,6 +58,27 @@ record Rights(
       List.of(
           Action.CREATE, Action.SET_PROPERTY, Action.DELETE, Action.SET_LABEL, Action.REMOVE_LABEL);
 
+  /** Each lets a user run some command that changes the cluster. */
+  private static final List<Action> COMMANDS =
+      List.of(
+          Action.CREATE_INDEX,
+          Action.DROP_INDEX,
+          Action.CREATE_CONSTRAINT,
+          Action.DROP_CONSTRAINT,
+          Action.TERMINATE_TRANSACTION,
+          Action.CREATE_USER,
+          Action.DROP_USER,
+          Action.RENAME_USER,
+          Action.SET_PASSWORD,
+          Action.SET_USER_STATUS,
+          Action.CREATE_ROLE,
+          Action.DROP_ROLE,
+          Action.RENAME_ROLE,
+          Action.ASSIGN_ROLE,
+          Action.REMOVE_ROLE,
+          Action.ASSIGN_PRIVILEGE,
+          Action.REMOVE_PRIVILEGE);
+
   static Rights of(User user, AccessPolicy policy) {
     return user.mustChangePassword()
         ? new Rights(
@@ -113,6 +134,11 @@ record Rights(
   /** For an action that is on no particular element or user. */
   boolean allows(Action action) {
     return allowsOnUser(action, OTHER);
+  }
+
+  boolean allowsSomeCommand() {
+    return names(Target.USER)
+        .anyMatch(user -> COMMANDS.stream().anyMatch(action -> allowsOnUser(action, user)));
   }
 
   boolean allowsOnUser(Action action, String user) {

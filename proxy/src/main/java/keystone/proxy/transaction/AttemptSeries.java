@@ -33,7 +33,6 @@ import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
-import keystone.query.PreparedStatement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -390,7 +389,7 @@ final class AttemptSeries {
       overtaking.guide(fresh);
     }
     if (idempotencyKey != null) {
-      client.clearance().admit(PreparedStatement.Kind.WRITE);
+      client.clearance().admitKey();
       fresh.requireUnused(idempotencyKey);
     }
     history.replay(fresh);

@@ -70,6 +70,20 @@ final class AdministratorsTest {
   }
 
   @Test
+  void expiryTakesNoRightToWriteAndGivesNone() {
+    db.root("CREATE (:A)-[:T {ts: 1}]->(:A)");
+    db.user("full", "GRANT ALL ON DBMS", "GRANT MATCH {*} ON GRAPH *");
+    String expire = "CALL keystone.expireBefore('T', 'ts', 2)";
+
+    for (String write :
+        List.of("CREATE ()", "MATCH (a) SET a.ts = 1", "MATCH (a) DETACH DELETE a")) {
+      assertThat(db.as("full", write + " WITH 1 AS one " + expire)).startsWith("FORBIDDEN");
+    }
+    assertThat(db.as("full", expire)).isEmpty();
+    assertThat(db.root("MATCH (a:A) RETURN count(a), sum(COUNT { (a)-->() })")).isEqualTo("[2, 0]");
+  }
+
+  @Test
   void anAdministrativeCallLetsNoOtherIn() {
     db.root("CREATE USER expired SET PASSWORD " + PASSWORD);
     db.user("barred", "DENY ACCESS ON DATABASE *");

@@ -127,6 +127,18 @@ final class KeyedCommandTest {
   }
 
   @Test
+  void aManagerWhoMayNotWriteCanGiveAKeyButAReaderCannot() {
+    secured.user("clerk", "GRANT CREATE ROLE ON DBMS", "DENY ACCESS ON DATABASE *");
+    secured.user("viewer", "GRANT MATCH {*} ON GRAPH *", "GRANT SHOW ROLE ON DBMS");
+    String create = "CREATE ROLE more IF NOT EXISTS";
+
+    assertThat(keyed("clerk", "once", true, create)).isEqualTo("ok");
+    assertThat(keyed("clerk", "once", true, create)).isEqualTo("ALREADY_APPLIED");
+    assertThat(keyed("clerk", "other", true, "CREATE ()")).isEqualTo("FORBIDDEN");
+    assertThat(keyed("viewer", "once", true, "TERMINATE TRANSACTION 'any'")).isEqualTo("FORBIDDEN");
+  }
+
+  @Test
   void aCheckpointStillComesBeforeTheTransactionsReads() {
     OpenTransaction open = begin("once");
     open.run("MATCH (s:Shop) RETURN count(s)");
@@ -179,10 +191,14 @@ final class KeyedCommandTest {
   }
 
   private String keyed(String key, boolean autoCommit, String statement) {
+    return keyed("root", key, autoCommit, statement);
+  }
+
+  private String keyed(String user, String key, boolean autoCommit, String statement) {
     return cluster.await(
         cluster.start(
             0,
-            cluster.identityOf("root"),
+            cluster.identityOf(user),
             under(key),
             transaction -> {
               try {
