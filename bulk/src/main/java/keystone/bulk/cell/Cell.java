@@ -131,16 +131,10 @@ public final class Cell {
     return new String(chars, start, end - start);
   }
 
-  /** Whether it is this heading, but for letter case, padding and a byte-order mark. */
+  /** Whether it is this heading, but for letter case and padding. */
   public boolean isHeading(String heading) {
     int from = trimmedStart;
     int to = trimmedEnd;
-    if (from < to && chars[from] == '\uFEFF') {
-      // The parser does not take a quote after the mark for one.
-      boolean inQuotes = to - from > 2 && chars[from + 1] == '"' && chars[to - 1] == '"';
-      from += inQuotes ? 2 : 1;
-      to -= inQuotes ? 1 : 0;
-    }
     return to - from == heading.length()
         && (from == to
             || Character.toLowerCase(chars[from]) == Character.toLowerCase(heading.charAt(0)))

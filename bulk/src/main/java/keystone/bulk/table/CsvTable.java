@@ -13,16 +13,16 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A delimited text file, plain or gzipped. Its first line that is not blank is the header. */
+/** A delimited text file, plain or gzipped. Its first record that is not blank is the header. */
 final class CsvTable implements Table {
   /**
    * What the header line says. A file without one takes it from the first file of its list.
@@ -102,13 +102,13 @@ final class CsvTable implements Table {
     this.file = FileChannel.open(path);
     try {
       BufferedReader text = openText(gzipped);
-      String first = firstLine(text, options.skippedLines(), earlier);
+      String first = firstRecord(text, options.skippedLines(), earlier);
       if (earlier != null && options.skippedLines() > 0 && !isPlainlyHeader(first, earlier)) {
         // Titles come before a header, so what was skipped in a file without one may be rows.
         line = 1;
         file.position(0);
         text = openText(gzipped);
-        first = firstLine(text, 0, earlier);
+        first = firstRecord(text, 0, earlier);
       }
       List<Character> likely = delimitersOf(first, earlier);
       char found = likely.getFirst();
@@ -119,12 +119,17 @@ final class CsvTable implements Table {
               "%s, line %d: cannot tell which of %s is the delimiter. Name it with --delimiter"
                   .formatted(name, line, likely.stream().map(mark -> "'" + mark + "'").toList()));
         }
+        long headerLine = line;
         skipLine(text, first.length());
+        line += first.lines().skip(1).count();
         text.mark(1);
         format =
             new Format(
                 names, found, !options.exported() && isPadded(first, found), text.read() < 0);
         text.reset();
+        if (line > headerLine + 1) {
+          DoubtfulRecord.requireOne(first, format, options, name, headerLine);
+        }
       } else {
         format = earlier;
       }
@@ -173,30 +178,29 @@ final class CsvTable implements Table {
 
   private BufferedReader openText(boolean gzipped) throws IOException {
     InputStream bytes = new BufferedInputStream(Channels.newInputStream(file), BUFFER_BYTES);
-    BufferedReader text =
-        new BufferedReader(
-            new InputStreamReader(
-                gzipped
-                    ? GzipCompressorInputStream.builder()
-                        .setInputStream(bytes)
-                        .setDecompressConcatenated(true)
-                        .get()
-                    : bytes,
-                options.encoding().newDecoder()));
-    text.mark(1);
-    if (text.read() != '\uFEFF') {
-      text.reset();
+    if (gzipped) {
+      bytes =
+          new BufferedInputStream(
+              GzipCompressorInputStream.builder()
+                  .setInputStream(bytes)
+                  .setDecompressConcatenated(true)
+                  .get());
     }
-    return text;
+    Preambles.requireNoOtherMark(bytes, name, options.encoding());
+    return new BufferedReader(new InputStreamReader(bytes, options.encoding().newDecoder()));
   }
 
   /**
-   * Moves past the titles to the first line that has more than delimiters on it, and returns it
+   * Moves past the titles to the first record that has more than delimiters in it, and returns it
    * unconsumed. A later file may have fewer titles than the first.
    */
-  private String firstLine(BufferedReader text, int skippedLines, @Nullable Format earlier)
+  private String firstRecord(BufferedReader text, int skippedLines, @Nullable Format earlier)
       throws IOException {
     while (true) {
+      do {
+        text.mark(1);
+      } while (text.read() == Preambles.MARK);
+      text.reset();
       text.mark(MAX_HEADER_CHARS + 1);
       StringBuilder first = new StringBuilder();
       int c = text.read();
@@ -212,11 +216,14 @@ final class CsvTable implements Table {
       if (first.toString().matches(NAMES_DELIMITER)) {
         namedDelimiter = first.charAt(first.indexOf("=") + 1);
       }
+      String record =
+          Objects.requireNonNullElse(
+              FirstRecord.peek(text, options.quote(), possibleDelimiters()), first.toString());
       boolean title =
-          line <= skippedLines && (earlier == null || !isPlainlyHeader(first.toString(), earlier));
-      boolean blank = title || first.toString().matches(NO_HEADER);
+          line <= skippedLines && (earlier == null || !isPlainlyHeader(record, earlier));
+      boolean blank = title || record.matches(NO_HEADER);
       if (!blank || c < 0) {
-        return blank ? "" : first.toString();
+        return blank ? "" : record;
       }
       skipLine(text, first.length());
     }
@@ -242,15 +249,20 @@ final class CsvTable implements Table {
     line++;
   }
 
+  private List<Character> possibleDelimiters() {
+    Character named = options.delimiter() != null ? options.delimiter() : namedDelimiter;
+    return named != null ? List.of(named) : List.of(',', '\t', ';', '|');
+  }
+
   /** The one that is named, or else those that a header has most of. */
   private List<Character> delimitersOf(String headerLine, @Nullable Format earlier) {
-    Character named = options.delimiter() != null ? options.delimiter() : namedDelimiter;
-    if (named != null) {
-      return List.of(named);
+    List<Character> possible = possibleDelimiters();
+    if (possible.size() == 1) {
+      return possible;
     }
     String bare = headerLine.replaceAll("\"[^\"]*\"|\\{[^{}]*}", "");
     TreeMap<Long, List<Character>> byCount =
-        Stream.of(',', '\t', ';', '|')
+        possible.stream()
             .collect(
                 Collectors.groupingBy(
                     mark -> bare.chars().filter(c -> c == mark).count(),

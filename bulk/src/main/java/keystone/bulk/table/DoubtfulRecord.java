@@ -2,6 +2,7 @@ package keystone.bulk.table;
 
 import java.util.List;
 import java.util.stream.Stream;
+import keystone.bulk.BulkException;
 
 /**
  * A record of several lines that reads as several rows if quotes are text. Databases write files
@@ -11,7 +12,17 @@ import java.util.stream.Stream;
 final class DoubtfulRecord {
   private DoubtfulRecord() {}
 
-  static boolean mayBeRows(CharSequence record, CsvTable.Format format) {
+  /** Refuses such a record of several lines, unless the user has said what quotes mean. */
+  static void requireOne(
+      CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
+    if (options.quoting() == null && mayBeRows(record, format)) {
+      throw new BulkException(
+          "%s, line %d: cannot tell whether quotes join this line and those after it into one row, since they have the header's width. Pass --quotes if they do, or --no-quotes if they are text"
+              .formatted(file, line));
+    }
+  }
+
+  private static boolean mayBeRows(CharSequence record, CsvTable.Format format) {
     char delimiter = format.delimiter();
     int perRow = format.header().size() - 1;
     if (perRow > 0 && (delimiter == ',' || delimiter == ';')) {

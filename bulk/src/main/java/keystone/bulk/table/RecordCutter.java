@@ -20,6 +20,7 @@ final class RecordCutter {
   private final Reader reader;
   private final CsvTable.Format format;
   private final ReadOptions options;
+  private final Preambles preambles;
   private char[] buffer = new char[Table.CHUNK_CHARS];
   private int length;
   private long line;
@@ -38,6 +39,7 @@ final class RecordCutter {
     this.reader = reader;
     this.format = format;
     this.line = firstLine;
+    this.preambles = new Preambles(file, format.delimiter(), options);
   }
 
   @Nullable Piece next() throws IOException {
@@ -56,11 +58,11 @@ final class RecordCutter {
     if (ended && openQuoteLine >= 0) {
       throw unclosedQuote();
     }
-    if (ended && lines > linesBeforeCut) {
-      requireOneRecord(length);
+    if (ended) {
+      endRecord(length, lines > linesBeforeCut);
     }
     int pieceLength = ended ? length : cut;
-    Piece piece = new Piece(buffer, pieceLength, line);
+    Piece piece = new Piece(buffer, preambles.removeFrom(buffer, pieceLength), line);
     length -= pieceLength;
     line += linesBeforeCut;
     buffer = new char[ended ? 0 : Math.max(Table.CHUNK_CHARS, length)];
@@ -98,6 +100,7 @@ final class RecordCutter {
     linesBeforeCut = 0;
     lines = 0;
     openQuoteLine = -1;
+    preambles.clear();
     for (int at = 0, end = length; at < end; at++) {
       char c = chars[at];
       if (c > '"') {
@@ -106,9 +109,7 @@ final class RecordCutter {
       if (c == '\n' || (c == '\r' && at + 1 < end && chars[at + 1] != '\n')) {
         lines++;
         if (openQuoteLine < 0) {
-          if (lines > linesBeforeCut + 1) {
-            requireOneRecord(at);
-          }
+          endRecord(at, lines > linesBeforeCut + 1);
           cut = at + 1;
           linesBeforeCut = lines;
         }
@@ -122,14 +123,12 @@ final class RecordCutter {
     }
   }
 
-  /** For a record of several lines, from the cut to here. */
-  private void requireOneRecord(int end) {
-    if (options.quoting() == null
-        && DoubtfulRecord.mayBeRows(CharBuffer.wrap(buffer, cut, end - cut), format)) {
-      throw failure(
-          linesBeforeCut,
-          "cannot tell whether quotes join this line and those after it into one row, since they have"
-              + " the header's width. Pass --quotes if they do, or --no-quotes if they are text");
+  /** For the record from the cut to here. */
+  private void endRecord(int end, boolean hasSeveralLines) {
+    preambles.lookAt(buffer, cut, end, line + linesBeforeCut);
+    if (hasSeveralLines) {
+      DoubtfulRecord.requireOne(
+          CharBuffer.wrap(buffer, cut, end - cut), format, options, file, line + linesBeforeCut);
     }
   }
 
@@ -141,7 +140,11 @@ final class RecordCutter {
         && buffer[start - 1] != format.delimiter()) {
       start--;
     }
-    return start == cut || buffer[start - 1] == format.delimiter();
+    int marks = start;
+    while (marks > cut && buffer[marks - 1] == Preambles.MARK && !options.exported()) {
+      marks--;
+    }
+    return marks == cut || buffer[start - 1] == format.delimiter();
   }
 
   private BulkException unclosedQuote() {

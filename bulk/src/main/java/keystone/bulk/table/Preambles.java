@@ -1,0 +1,99 @@
+package keystone.bulk.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.List;
+import keystone.bulk.BulkException;
+
+/**
+ * What programs put before a file's text: a byte-order mark, or Excel's line that names the
+ * delimiter. Where files were joined, any record may start with them.
+ */
+final class Preambles {
+  static final char MARK = '\uFEFF';
+
+  private static final byte[] MARK_OF_UTF_8 = String.valueOf(MARK).getBytes(UTF_8);
+
+  private final String file;
+  private final ReadOptions options;
+  private final char[] markOfUtf8AsRead;
+  private final List<char[]> delimiterLines;
+
+  /** The start and the end of each, in order. */
+  private final IntArrayList found = new IntArrayList();
+
+  Preambles(String file, char delimiter, ReadOptions options) {
+    this.file = file;
+    this.options = options;
+    markOfUtf8AsRead = new String(MARK_OF_UTF_8, options.encoding()).toCharArray();
+    String line = "sep=" + delimiter;
+    delimiterLines = List.of(line.toCharArray(), ('"' + line + '"').toCharArray());
+  }
+
+  /** Refuses bytes that say that they are UTF-8, if they are to be read as something else. */
+  static void requireNoOtherMark(InputStream bytes, String file, Charset encoding)
+      throws IOException {
+    bytes.mark(MARK_OF_UTF_8.length);
+    if (Arrays.equals(bytes.readNBytes(MARK_OF_UTF_8.length), MARK_OF_UTF_8)
+        && !encoding.equals(UTF_8)) {
+      throw otherMark(file, 1, encoding);
+    }
+    bytes.reset();
+  }
+
+  void clear() {
+    found.clear();
+  }
+
+  /** Takes the next record, which may end in the first half of a CRLF. */
+  void lookAt(char[] chars, int start, int end, long line) {
+    if (options.exported() || start == end) {
+      return;
+    }
+    int from = start;
+    while (from < end && chars[from] == MARK) {
+      from++;
+    }
+    if (startsWith(chars, from, end, markOfUtf8AsRead)) {
+      throw otherMark(file, line, options.encoding());
+    }
+    int to = chars[end - 1] == '\r' ? end - 1 : end;
+    for (char[] named : delimiterLines) {
+      if (to - from == named.length && startsWith(chars, from, to, named)) {
+        from = to;
+      }
+    }
+    if (from > start) {
+      found.add(start);
+      found.add(from);
+    }
+  }
+
+  /** Closes up the text over those that it has found, and returns the new length. */
+  int removeFrom(char[] chars, int length) {
+    int kept = found.isEmpty() ? length : found.getInt(0);
+    for (int at = 1; at < found.size(); at += 2) {
+      int from = found.getInt(at);
+      int to = at + 1 < found.size() ? found.getInt(at + 1) : length;
+      System.arraycopy(chars, from, chars, kept, to - from);
+      kept += to - from;
+    }
+    return kept;
+  }
+
+  private static boolean startsWith(char[] chars, int from, int end, char[] prefix) {
+    return end - from >= prefix.length
+        && Arrays.equals(chars, from, from + prefix.length, prefix, 0, prefix.length);
+  }
+
+  private static BulkException otherMark(String file, long line, Charset encoding) {
+    return new BulkException(
+        "%s, line %d: a byte-order mark says that the text is UTF-8, but --encoding names %s. Save all files in one encoding"
+            .formatted(file, line, encoding));
+  }
+}
