@@ -127,8 +127,8 @@ public final class Main implements Callable<Integer> {
   boolean catalog;
 
   // Checks that the change feed misses nothing. It is off because the feed is, in a new cluster.
-  // Turn it
-  // on after a change to the feed or the archive, and before a release. See journal/change-feed.md.
+  // Turn it on after a change to the feed or the archive, and before a release. See
+  // journal/change-feed.md.
   @Option(
       names = "--feed",
       description = "Also follow the change feed, and compare its copy with the graph.")

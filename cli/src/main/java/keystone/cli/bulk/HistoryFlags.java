@@ -42,10 +42,9 @@ final class HistoryFlags {
   private boolean inPlace;
 
   // Saves reading a backup through before it is used in place; that time was not measured. Off
-  // because
-  // the restore uses the other backups up, and damage would show only afterwards. Use it after
-  // --check, or when
-  // the graph is too large to wait for. See journal/bugs/030-a2-backups-that-deleted-too-much.md.
+  // because the restore uses the other backups up, and damage would show only afterwards. Use it
+  // after --check, or when the graph is too large to wait for. See
+  // journal/bugs/030-a2-backups-that-deleted-too-much.md.
   @Option(
       names = "--unchecked",
       description = "With --in-place, do not read a backup through first.")

@@ -75,10 +75,6 @@ public record PathPattern(
       PREFIX
     }
 
-    public boolean keepsOne() {
-      return !groups && count.equals(new Expression.Literal(1L));
-    }
-
     public boolean keepsAll() {
       return form == Form.NONE;
     }

@@ -28,8 +28,7 @@ final class Regex {
   private Regex(String source) {
     this.source = source;
     // As it was written, for its errors. The empty alternative keeps Java from preparing to search
-    // for a
-    // literal, which takes quadratic time.
+    // for a literal, which takes quadratic time.
     Pattern _ = Pattern.compile("|" + source);
     RegexProbes probes = new RegexProbes(source);
     pattern = Pattern.compile("(?=)" + probes.rewritten());

@@ -309,46 +309,12 @@ public record Catalog(
 
   /** This one with another's names, users, teams and roles, which are most of a large catalog. */
   public Catalog withNamesOf(Catalog other) {
-    return new Catalog(
-        version,
-        fenceVersion,
-        other.labels,
-        other.types,
-        other.properties,
-        keys,
-        timeProperties,
-        fences,
-        indexes,
-        uniques,
-        other.users,
-        other.teams,
-        idSecret,
-        locks,
-        fenceHistory,
-        feed,
-        other.access);
+    return with(other, other, other.access);
   }
 
   /** This one with another's users, teams and roles. */
   public Catalog withAccountsOf(Catalog other) {
-    return new Catalog(
-        version,
-        fenceVersion,
-        labels,
-        types,
-        properties,
-        keys,
-        timeProperties,
-        fences,
-        indexes,
-        uniques,
-        other.users,
-        other.teams,
-        idSecret,
-        locks,
-        fenceHistory,
-        feed,
-        other.access);
+    return with(this, other, other.access);
   }
 
   /** This one with no index's {@link CommonValue}. Proxies declare again those that still hold. */
@@ -409,24 +375,29 @@ public record Catalog(
         || (cluster.users.isEmpty() && cluster.access.equals(AccessPolicy.INITIAL))) {
       return this;
     }
+    return with(this, cluster, access.withAdditionsOf(cluster.access));
+  }
+
+  /** This one with the names of one catalog, and the users and teams of another. */
+  private Catalog with(Catalog names, Catalog accounts, AccessPolicy policy) {
     return new Catalog(
         version,
         fenceVersion,
-        labels,
-        types,
-        properties,
+        names.labels,
+        names.types,
+        names.properties,
         keys,
         timeProperties,
         fences,
         indexes,
         uniques,
-        cluster.users,
-        cluster.teams,
+        accounts.users,
+        accounts.teams,
         idSecret,
         locks,
         fenceHistory,
         feed,
-        access.withAdditionsOf(cluster.access));
+        policy);
   }
 
   public static Catalog read(ByteReader in) {

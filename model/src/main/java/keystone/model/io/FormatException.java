@@ -7,13 +7,4 @@ public final class FormatException extends RuntimeException {
   public FormatException(String message) {
     super(message);
   }
-
-  /** Refuses a version of a format other than the one that this build knows. */
-  public static void requireVersion(String what, int found, int known) {
-    if (found != known) {
-      throw new FormatException(
-          "%s has format version %d, and this build reads only version %d"
-              .formatted(what, found, known));
-    }
-  }
 }

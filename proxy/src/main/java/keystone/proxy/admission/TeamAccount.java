@@ -39,11 +39,6 @@ public final class TeamAccount {
     return cpuNanos + coldReads * COLD_READ_NANOS;
   }
 
-  public long memoryQuotaBytes() {
-    long quota = team().memoryBytes();
-    return quota == Team.NO_QUOTA ? Long.MAX_VALUE : quota;
-  }
-
   Team team() {
     return team;
   }

@@ -22,10 +22,6 @@ final class CallLog<R> {
     return next == calls.size();
   }
 
-  R resultAt(int position) {
-    return calls.get(position).result();
-  }
-
   /** The next calls are those from one position on, and there may be none from the other on. */
   void seek(int from, int to) {
     next = from;

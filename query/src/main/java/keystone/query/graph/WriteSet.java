@@ -66,18 +66,6 @@ public final class WriteSet {
     return all;
   }
 
-  /** The changes of these vertices alone, to be inspected: their holds are not final. */
-  public List<Change> changesOf(List<VertexId> vertices) {
-    List<Change> found = new ArrayList<>();
-    for (VertexId vertex : vertices) {
-      VertexChanges changes = byVertex.get(vertex);
-      if (changes != null) {
-        changes.addAllTo(found, false);
-      }
-    }
-    return found;
-  }
-
   /** The changes to send with a read of these vertices. A scan's vertices are ignored. */
   public List<Change> visibleTo(ReadSpec spec, VertexColumn vertices) {
     if (isEmpty()) {

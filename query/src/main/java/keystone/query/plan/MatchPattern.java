@@ -79,11 +79,6 @@ final class MatchPattern {
     }
   }
 
-  /** The same patterns with the same names, to be planned once more. */
-  MatchPattern copyFor(Builder other) {
-    return new MatchPattern(other, named, selected);
-  }
-
   /** Those of its nodes, and then those of its links. */
   List<String> names() {
     return Stream.concat(nodes.stream(), links.stream().map(Link::name)).toList();
