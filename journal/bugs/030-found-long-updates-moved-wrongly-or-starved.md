@@ -50,5 +50,5 @@ the promise is at most 10 s. Release 0.3.0 committed such an update by breaking 
 
 **Cost.** A logged run takes a round for each property, where one did for the row. Rivals wait for the end of its last run, at most 10 s.
 
-**Tests.** `MovedUpdateTest` runs 39 kinds of read and write beside a rival of each, and random mixes, and repeats the commits one by one on a second
+**Tests.** `MovedUpdateTest` runs 40 kinds of read and write beside a rival of each, and random mixes, and repeats the commits one by one on a second
 cluster. Three cases failed before. `SlowUpdateTest` has the rest, with the variants I5e to I5j.

@@ -161,6 +161,7 @@ final class HiddenDataTest {
 
     assertThat(without).isEqualTo("[1]");
     assertThat(db.root("MATCH (:Customer)-[e:REPORTED]->() RETURN count(e)")).isEqualTo("[2]");
+    assertThat(with).matches("\\[1]|FORBIDDEN: .*FORBIDDEN: .*");
     assumeTrue(with.equals(without), "Known issue: only a vertex with hidden edges is refused");
   }
 

@@ -61,6 +61,18 @@ final class LastLabelsTest {
   }
 
   @Test
+  void aDeletedVertexGoesByItsLastLabelsHoweverLongAgo() {
+    db.root(
+        "MATCH (f:File) WHERE f.n <= 3 SET f:Sealed",
+        "MATCH (a:File {n: 3}), (b:File {n: 4}) REMOVE a:Sealed, b:Open",
+        "MATCH (f:File) DELETE f");
+    db.cluster.simulation.runFor(Duration.ofMinutes(7));
+    expireLater();
+
+    assertThat(shownAt("before")).isEqualTo("[3][5]");
+  }
+
+  @Test
   void aLaterVertexWithTheKeyRevealsNothing() {
     db.root(
         FIRST + "SET f:Sealed",

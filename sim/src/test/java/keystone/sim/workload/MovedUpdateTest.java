@@ -102,6 +102,7 @@ final class MovedUpdateTest {
       root / MATCH (a 1)-[e:E]->() SET e.spare = 1 RETURN 0 AS v / MATCH (a 1)-[e:E]->() SET e.w = 9 + #
       root / MATCH (a 1) SET a = {id: 1} RETURN 0 AS v / MATCH (a 1) SET a.spare = #
       root / MATCH (a 1) REMOVE a.spare RETURN 0 AS v / MATCH (a 1) SET a.spare = #
+      root / MATCH (a 1) SET a.mail = 'mine' CREATE (:N {id: 10, mail: 'theirs'}) RETURN 0 AS v / MATCH (a 1) SET a.mail = 'theirs'
       root / MATCH (a 1) SET a.mail = a.mail + '!' RETURN 0 AS v / MATCH (a 1) SET a.mail = 'theirs'
       root / MATCH (a 1) REMOVE a:Tag RETURN 0 AS v / MATCH (a 1) SET a:Tag
       root / MATCH (a 3) DETACH DELETE a RETURN 0 AS v / MATCH (a 3), (b 7) CREATE (b)-[:E]->(a)
@@ -244,10 +245,12 @@ final class MovedUpdateTest {
         .setUplink("proxy-0", new SimNetwork.Uplink(Duration.ofMillis(150).toNanos(), 0));
 
     CompletableFuture<String> outcome = twin.start(0, user, update);
-    for (int second = 0; !outcome.isDone(); second += hasPrepared(cluster) ? 1 : 0) {
+    int second = 0;
+    for (; !outcome.isDone(); second += hasPrepared(cluster) ? 1 : 0) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       assertThat(cluster.await(twin.start(1, "root", rivals.apply(second)))).isEmpty();
     }
+    assertThat(second).as("seconds after its first run").isGreaterThan(SECOND_RUN);
     twin.assertSame(WHOLE_GRAPH);
     return outcome.join();
   }

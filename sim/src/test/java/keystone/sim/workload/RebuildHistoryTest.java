@@ -180,6 +180,7 @@ final class RebuildHistoryTest extends RebuildFixture {
     loseDisks(victims);
     HistoryLayout former = new HistoryLayout(observer.image().clusterId(), 0);
     long frontier = await(() -> Fiber.await(directory().look())).state().archive().frontier();
+    assertThat(frontier).isPositive();
     Epoch foreign =
         new Epoch(
             observer.image().level(),
