@@ -160,14 +160,17 @@ final class CatalogTable {
   }
 
   void adopt(long session, Catalog backup) {
-    edit(editor -> editor.adopt(session, backup));
-    lastIndexId =
+    int lastId =
         IntStream.concat(
-                catalog.indexes().stream().mapToInt(Index::id),
-                catalog.uniques().stream().mapToInt(Unique::id))
+                backup.indexes().stream().mapToInt(Index::id),
+                backup.uniques().stream().mapToInt(Unique::id))
             .max()
             .orElse(0);
-    lastInheritedId = lastIndexId;
+    // First, or the edit would spare the backup's constraints their check (U11).
+    lastInheritedId = Math.max(lastInheritedId, lastId);
+    edit(editor -> editor.adopt(session, backup));
+    lastIndexId = lastId;
+    lastInheritedId = lastId;
   }
 
   /** Returns 1 if anything changed, and otherwise 0. */

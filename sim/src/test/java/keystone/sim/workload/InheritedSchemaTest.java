@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
@@ -68,6 +69,16 @@ final class InheritedSchemaTest {
     CalmCluster fresh = new CalmCluster(1);
     fresh.run(0, "CREATE CONSTRAINT FOR (p:Person) REQUIRE p.mail IS NOT NULL");
     assertThat(fresh.catalog().uniques()).singleElement().matches(unique -> !unique.needsCheck());
+  }
+
+  @Test
+  void unlessABackupBringsAnUncheckedConstraint() {
+    CalmCluster fresh = new CalmCluster(1);
+    fresh.administer(administration -> {
+      administration.closeNames(new int[] {Catalog.UNLABELLED}, new int[0]);
+      return administration.adoptCatalog(cluster.catalog(), 0);
+    });
+    assertThat(fresh.catalog().uniques()).singleElement().matches(Unique::needsCheck);
   }
 
   @Test
