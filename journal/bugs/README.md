@@ -328,3 +328,20 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Scans together delay short statements past their bound (open)](030-h7-scans-delay-short-statements.md)
 - [Leads of the testers of 0.3.0 that have no entry of their own](030-leads.md)
 - [A lossy node's complaints made the leader slow to bench it again](030-found-a-lossy-node-taught-the-leader-patience.md)
+- [A limited user's blind write passed a label that forbade it](030-found-a-blind-write-passed-a-label.md)
+- [A key that was deleted and created again was missing from a limited user's copy](030-found-a-recreated-key-was-missing-from-a-copy.md)
+- [A machine's sleep dated history early](030-found-a-sleep-dated-history-early.md)
+- [The degree of an expiring type can read a supernode's whole list](030-found-an-expiring-degree-reads-the-list.md)
+- [A primary that was benched in an outage of the bucket did not get its partitions back](030-found-benched-primary-stayed-out-in-an-outage.md)
+- [Commands left their idempotency key free](030-found-commands-left-their-key-free.md)
+- [Endpoints with neither a marker nor a place went unchecked](030-found-endpoints-without-a-marker.md)
+- [HTTP took slow clients for idle ones](030-found-http-took-slow-clients-for-idle.md)
+- [A transaction could delete fewer vertices than in 0.3.0](030-found-last-labels-shrank-a-delete.md)
+- [Managers needed a right to write](030-found-managers-needed-a-right-to-write.md)
+- [Marked and joined files, and wrapped headings, loaded wrongly](030-found-marked-and-joined-files.md)
+- [A statement's own labels hid data only if it was large](030-found-own-labels-acted-by-size.md)
+- [A restore spared an earlier release's constraints their check](030-found-restored-constraints-went-unchecked.md)
+- [Checkpoints that a rebuild had spoilt went on missing vertices](030-found-spoilt-checkpoints-missed-vertices.md)
+- [The feed's recipe still went back at a checkpoint](030-found-the-cursor-went-back-at-a-checkpoint.md)
+- [Three functions of APOC differed from it in corners](030-found-three-corners-of-apoc.md)
+- [A command's uploads failed too soon, or too late](030-found-uploads-had-their-own-patience.md)
