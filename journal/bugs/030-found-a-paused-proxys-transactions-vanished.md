@@ -34,4 +34,8 @@ retryable. So do the transactions of a proxy that stands still for 1.5 s while i
 
 **Limit.** A proxy of 0.3.0 ends nothing on its return.
 
+**Open.** Another tester (a model) gave two proxies one advertised address. The directory lists each address once, so the second is never asked. No fix was
+tried. Listing every live session would also change drivers' routing tables, and the detection of restarts. And it would not do for a pause, since only the
+address tells a proxy's restart from another proxy: nothing else that is sent names a process across its sessions. `ActivityTest` has it as a known issue.
+
 **Tests.** Eight cases of `ActivityTest`, with the broken rules W18a to W18d.

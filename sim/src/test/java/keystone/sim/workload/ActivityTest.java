@@ -2,13 +2,18 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.time.Duration;
 import java.util.Map;
+import keystone.directory.client.ProxySession;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.sim.cluster.Machine;
+import keystone.simkit.SimProcess;
+import keystone.wire.Address;
 import keystone.wire.directory.ProxyMail;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Proxy 0 is asked about what runs on proxy 1. */
@@ -168,6 +173,22 @@ final class ActivityTest {
     });
 
     assertThat(as("root", COUNT_ANAS)).startsWith("UNAVAILABLE").contains("proxy-1");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aSecondProxyAtOneAddressIsAskedToo() {
+    Address taken = cluster.administer(each -> each.image().proxies().getLast());
+    SimProcess mute = cluster.simulation.newProcess("twin");
+    ProxySession session =
+        new ProxySession(
+            mute, mute, cluster.cluster.directoryAddresses(), taken, () -> Long.MAX_VALUE);
+    cluster.runUntil(() -> session.latest().session() != 0);
+
+    String shown = as("root", COUNT_ANAS);
+
+    assumeFalse(shown.equals("[0]"), "Known issue: the directory lists each address once");
+    assertThat(shown).startsWith("UNAVAILABLE");
   }
 
   @Test
