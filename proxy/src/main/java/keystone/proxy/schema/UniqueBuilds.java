@@ -33,6 +33,9 @@ public final class UniqueBuilds {
 
   private final Lifeline statement;
 
+  /** Whether it has asked to be the worker of the build that it has joined. */
+  private boolean hasTakenOver;
+
   /** Takes the lifeline of the statement that waits, whose end stops the wait. */
   UniqueBuilds(Administration administration, Lifeline statement) {
     this.administration = administration;
@@ -105,6 +108,11 @@ public final class UniqueBuilds {
               "The constraint is still being built, and SHOW INDEXES tells how far it is. The wait ended: "
                   + e.getMessage(),
               e);
+    } finally {
+      if (hasTakenOver) {
+        hasTakenOver = false;
+        release(id);
+      }
     }
     Unique built = administration.image().catalog().unique(id);
     if (built == null || !built.isReady()) {
@@ -161,9 +169,29 @@ public final class UniqueBuilds {
   }
 
   private void build(int id, Unique.State state) {
-    UniquePass pass = new UniquePass(administration, id, state, statement::check);
+    UniquePass pass =
+        new UniquePass(
+            administration,
+            id,
+            state,
+            () -> {
+              statement.check();
+              takeOverIfUnawaited(id);
+            });
     while (!tryToFinish(id, pass)) {
       statement.sleep(PAUSE_NANOS);
+    }
+  }
+
+  /** Other proxies leave duplicates to be found again only while a build has a worker (U5). */
+  private void takeOverIfUnawaited(int id) {
+    Unique unique = administration.latestCatalog().unique(id);
+    if (!hasTakenOver
+        && unique != null
+        && unique.state() == Unique.State.BUILDING
+        && unique.worker() == Unique.NO_WORKER) {
+      hasTakenOver = true;
+      administration.submit(new UniqueCommand.AssignUnique(id, true));
     }
   }
 

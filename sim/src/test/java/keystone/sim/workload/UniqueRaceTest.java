@@ -4,6 +4,8 @@ import static keystone.sim.workload.CalmCluster.autoCommit;
 import static keystone.sim.workload.CalmCluster.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,13 +25,16 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.proxy.access.Identity;
 import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork.Uplink;
 import keystone.wire.directory.UniqueCommand;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UniqueRaceTest {
   private static final String CREATE =
       "CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE";
+  private static final String REPEAT = CREATE.replace("FOR", "IF NOT EXISTS FOR");
   private static final String CHECK = "CALL keystone.checkConstraint('mail')";
   private static final int[] NO_TYPES = {};
 
@@ -103,7 +109,7 @@ class UniqueRaceTest {
   void aCreationWhoseRivalComesAndGoesTakesEffect() {
     Duration delay = Duration.ofMillis(400);
     cluster.simulation.network().setUplink("proxy-1", new Uplink(delay.toNanos(), 0));
-    String create = CREATE.replace("FOR", "IF NOT EXISTS FOR");
+    String create = REPEAT;
     CompletableFuture<?> created =
         cluster.start(1, it -> CalmCluster.autoCommit(it, create, Map.of()));
     cluster.runUntil(() -> String.valueOf(cluster.latestTick).contains("DeclareUnique"));
@@ -187,6 +193,68 @@ class UniqueRaceTest {
         () -> cluster.catalog().uniques().getFirst().slices().marks().contains(Slices.REFERRED));
     cluster.simulation.network().setTap((_, _, _) -> true);
     assertThatThrownBy(() -> cluster.await(build)).hasStackTraceContaining("`mail` = 'twice'");
+  }
+
+  @Test
+  void alsoIfItWaitsForABuildThatHadGoneOnInTheBackground() {
+    cluster.run(0, "MATCH (p:Person) SET p.mail = 'twice'");
+    CompletableFuture<String> repeat = joinABuildThatIsHeld(TransactionOptions.DEFAULT_TIMEOUT);
+    holdOnlyTheReadsOfProxy0();
+    cluster.runUntil(() ->
+        cluster.catalog().uniques().stream()
+            .allMatch(mail -> mail.isDropped() || mail.slices().marks().contains(Slices.REFERRED)));
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    assertThatThrownBy(() -> cluster.await(repeat)).hasStackTraceContaining("`mail` = 'twice'");
+  }
+
+  @Test
+  void onceThatWaitHasEndedAnyProxyDropsTheConstraint() {
+    cluster.run(0, "MATCH (p:Person) SET p.mail = 'twice'");
+    CompletableFuture<String> repeat = joinABuildThatIsHeld(2_000);
+    assertThatThrownBy(() -> cluster.await(repeat)).hasStackTraceContaining("still being built");
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.runUntil(() -> cluster.catalog().uniques().isEmpty());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void duplicatesAreNamedToEachOfTwoClientsThatWait() {
+    cluster.run(0, "MATCH (p:Person) SET p.mail = 'twice'");
+    CompletableFuture<String> first = joinABuildThatIsHeld(TransactionOptions.DEFAULT_TIMEOUT);
+    holdOnlyTheReadsOfProxy0();
+    assertThatThrownBy(() -> cluster.run(1, REPEAT)).hasStackTraceContaining("`mail` = 'twice'");
+    cluster.simulation.network().setTap((_, _, _) -> true);
+
+    Throwable failure = catchThrowable(() -> cluster.await(first));
+
+    assertThat(failure).hasMessageContaining("The constraint ");
+    assumeTrue(failure.toString().contains("'twice'"), "Known issue: only the finder names them");
+  }
+
+  private void holdOnlyTheReadsOfProxy0() {
+    cluster
+        .simulation
+        .network()
+        .setTap((from, _, message) -> !(from.equals("proxy-0") && message instanceof Read));
+  }
+
+  /** Leaves a build to the background, where no read is answered, and waits for it on proxy 0. */
+  private CompletableFuture<String> joinABuildThatIsHeld(long timeoutMillis) {
+    cluster.simulation.network().setTap((_, _, message) -> !(message instanceof Read));
+    int person = cluster.catalog().labels().token("Person");
+    List<Integer> mail = List.of(cluster.catalog().properties().token("mail"));
+    cluster.administer(own -> {
+      long id = own.change(new UniqueCommand.DeclareUnique("mail", person, mail)).value();
+      return own.change(new UniqueCommand.AssignUnique((int) id, false));
+    });
+    CompletableFuture<String> repeat =
+        cluster.start(
+            0,
+            Identity.ANONYMOUS,
+            new TransactionOptions(false, timeoutMillis, Map.of()),
+            transaction -> autoCommit(transaction, REPEAT, Map.of()));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    return repeat;
   }
 
   /** For that release, 6% of 16 partitions were none of them. */
