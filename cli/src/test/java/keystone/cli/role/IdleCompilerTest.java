@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.condition.OS;
 final class IdleCompilerTest {
   @Test
   void noThreadIsLeftWaitingForAnIdleCore() throws IOException, InterruptedException {
-    assumeTrue(mayUndo(), "known issue: this process may not raise a thread's priority");
+    assumeTrue(mayUndo(), "This account may not raise a thread's priority");
     CompletableFuture<Boolean> started = new CompletableFuture<>();
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
     Thread.ofPlatform()
@@ -37,6 +38,17 @@ final class IdleCompilerTest {
     } finally {
       ended.complete(true);
     }
+  }
+
+  /** It uses a thread of its own, since the real compiler's would stay idle for later tests. */
+  @Test
+  @Tag("known-issue")
+  void anyAccountCanGiveAThreadItsPriorityBack() throws InterruptedException {
+    AtomicBoolean lowered = new AtomicBoolean();
+    Thread.ofPlatform().start(() -> lowered.set(Libc.runWhenIdle(0))).join();
+
+    assertThat(lowered).isTrue();
+    assumeTrue(mayUndo(), "Known issue: without privileges the thread stays idle");
   }
 
   private static boolean mayUndo() throws InterruptedException {

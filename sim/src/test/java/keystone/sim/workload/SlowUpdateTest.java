@@ -166,7 +166,7 @@ final class SlowUpdateTest {
       cluster.simulation.runFor(Duration.ofSeconds(4));
     }
 
-    assumeTrue(!update.isCompletedExceptionally(), "Known issue: no run moves past a new name");
+    assumeCommitted(update, "Known issue: no run moves past a new name");
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
   }
 
@@ -252,9 +252,7 @@ final class SlowUpdateTest {
     CompletableFuture<String> update = start(0, beforeHops(80));
     int increments = incrementUntilDone(1, update);
 
-    assumeTrue(
-        !update.isCompletedExceptionally(),
-        "Known issue: no writer is kept waiting for so long an update");
+    assumeCommitted(update, "Known issue: no writer is kept waiting for so long an update");
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[" + (increments + 1) + "]");
   }
 
@@ -326,6 +324,13 @@ final class SlowUpdateTest {
           transaction.commit();
           return rows;
         });
+  }
+
+  private void assumeCommitted(CompletableFuture<String> update, String issue) {
+    if (update.isCompletedExceptionally()) {
+      assertConflict(update);
+    }
+    assumeTrue(!update.isCompletedExceptionally(), issue);
   }
 
   private void assertConflict(CompletableFuture<String> update) {
