@@ -396,3 +396,4 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | L2 | A node does not follow its senders' period | `FlowControlTest` |
 | Sec1 | The far ends that a read is given are not checked | `LimitedUserTest` |
 | Sec3 | A statement's own labels decide what it sees | `OwnLabelsTest` |
+| Sec4 | A row that is read again hides what the statement has set | `OwnLabelsTest` |

@@ -12,7 +12,7 @@ By reading, and then in a test: after `REMOVE n:Sealed`, `mergeNodes` took a row
 read a property before or after a write. [The fix for long replays](030-found-long-updates-moved-wrongly-or-starved.md#fetching-late-first-stored-a-wrong-value)
 had closed only one way to a late fetch.
 
-**Fix.** A statement sees a vertex by the labels that it found on it. The write set keeps the marks that the statement has changed (`FormerMarks`), and
+**Fix.** A statement sees a vertex by the labels that it found on it. The write set keeps the marks that the statement has changed (`OwnSight`), and
 the filter of reads puts them back before it judges a row. That is what small statements did with rows that they had fetched.
 
 | What lost | Why |
@@ -21,8 +21,13 @@ the filter of reads puts them back before it judges a row. That is what small st
 | Never forgetting a relabelled row | It holds whole rows, and leaves the reads that the plan makes itself |
 | The same rule for vertices that the statement has created | One who sees only `Open` vertices could not find its own after `CREATE (n:Account) SET n:Open` |
 
+**The first fix missed a statement's own values**, as its tester (a model) found. A remembered row showed a hidden property that the statement had set, and a
+row that was fetched again did not. So `REMOVE n:Sealed SET n.balance = 5 SET n.copy = n.balance` copied 5 for ten vertices and null for 80,000, where
+0.3.0 gave 5 for both. The filter now shows those properties too, but only to reads that began after they were set, since an earlier one has the stored value.
+Hiding them at every size lost, as it would change 0.3.0's answers.
+
 **Cost.** A later `MATCH` in the same statement used to go by the new labels, and now goes by the old. A limited user's transaction counts 112 more
-bytes for each change of a vertex's labels, where marks decide what it sees. Values that were stored wrongly cannot be told from others, so nothing
+bytes for each change of a vertex's labels, where marks decide what it sees, and for each setting of a property that may be hidden. Values that were stored wrongly cannot be told from others, so nothing
 repairs them.
 
-**Tests.** `OwnLabelsTest`, with the variant Sec3.
+**Tests.** `OwnLabelsTest`, with the variants Sec3 and Sec4, and `OwnSightTest`.

@@ -3,7 +3,7 @@ package keystone.proxy.access;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.records.LaterEndings;
 import keystone.query.graph.EntryTable;
-import keystone.query.graph.FormerMarks;
+import keystone.query.graph.OwnSight;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record RawGraph(
     Catalog catalog,
     EntryTable.Reader storage,
-    FormerMarks formerMarks,
+    OwnSight ownSight,
     @Nullable Today today,
     Runnable checkpoint) {
 

@@ -223,7 +223,7 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
 
   /** What shows of one of these vertices, which has these marks now. Null if it is hidden. */
   @Nullable ReadableProperties ofVertex(VertexColumn vertices, int row, PropertyMap marks) {
-    return graph.ofVertex(vertices.label(row), raw.formerMarks().in(vertices, row, marks));
+    return graph.ofVertex(vertices.label(row), raw.ownSight().in(vertices, row, marks));
   }
 
   private Set<VertexId> decidedByMarks(VertexColumn vertices) {

@@ -37,6 +37,18 @@ record ReadableProperties(boolean others, BitSet exceptions, boolean key) implem
     return new ReadableProperties(others, exceptions, one.key && other.key);
   }
 
+  /** These and some more. */
+  ReadableProperties with(int[] properties) {
+    if (properties.length == 0) {
+      return this;
+    }
+    BitSet changed = (BitSet) exceptions.clone();
+    for (int property : properties) {
+      changed.set(property, !others);
+    }
+    return new ReadableProperties(others, changed, key);
+  }
+
   boolean isWholeRow() {
     return others && exceptions.isEmpty();
   }

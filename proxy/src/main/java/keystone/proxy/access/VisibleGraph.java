@@ -161,6 +161,11 @@ final class VisibleGraph implements Visibility {
   }
 
   @Override
+  public boolean mayHide(int label, int property) {
+    return !label(label).always(property);
+  }
+
+  @Override
   public boolean goesByMarks(int label) {
     return label(label).byMarks();
   }

@@ -35,6 +35,9 @@ final class VisibleRows implements Read {
   /** Those that an element passes where its property is hidden, which storage does not know. */
   private final List<Filter> kept = new ArrayList<>(0);
 
+  /** How many of the statement's settings the read has taken along. */
+  private final long settings;
+
   private final Read read;
 
   VisibleRows(ReadFilter filter, ReadSpec spec, ReadInput input, Shown own, Shown near, Shown far) {
@@ -44,6 +47,7 @@ final class VisibleRows implements Read {
     this.own = own;
     this.near = near;
     this.far = far;
+    settings = filter.raw().ownSight().settings();
     needed = neededBy(spec).filter(property -> !own.always(property)).toArray();
     Projection wanted = spec.projection();
     IntArrayList columns = new IntArrayList(wanted.properties());
@@ -130,11 +134,18 @@ final class VisibleRows implements Read {
   private @Nullable ReadableProperties readableOf(Rows all, int group, int row) {
     PropertyMap marks = own.byMarks() ? filter.marksIn(all, row) : PropertyMap.EMPTY;
     return switch (spec) {
-      case ReadSpec.Fetch _ -> filter.ofVertex(inputs, all.input(group), marks);
-      case ReadSpec.Scan _ -> filter.ofVertex(all.vertices(), row, marks);
+      case ReadSpec.Fetch _ -> ofVertex(inputs, all.input(group), marks);
+      case ReadSpec.Scan _ -> ofVertex(all.vertices(), row, marks);
       case ReadSpec.Expand _ -> filter.graph().type(all.type(group)).cases().getFirst();
       case ReadSpec.EdgeScan _ -> own.cases().getFirst();
     };
+  }
+
+  private @Nullable ReadableProperties ofVertex(VertexColumn vertices, int at, PropertyMap marks) {
+    ReadableProperties readable = filter.ofVertex(vertices, at, marks);
+    return readable == null
+        ? null
+        : readable.with(filter.raw().ownSight().setIn(vertices, at, settings));
   }
 
   private boolean passes(Rows all, int group, int row, ReadableProperties readable) {

@@ -296,7 +296,7 @@ public final class Attempt implements Graph {
 
   private RawGraph raw() {
     return new RawGraph(
-        judgedCatalog(), this::openStored, writes.formerMarks(), present, this::checkpoint);
+        judgedCatalog(), this::openStored, writes.ownSight(), present, this::checkpoint);
   }
 
   @Override

@@ -21,6 +21,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.NameLimits;
 import keystone.model.value.EdgeValue;
+import keystone.query.graph.Visibility;
 import keystone.query.graph.WriteGuard;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
@@ -75,7 +76,7 @@ public final class Mutations {
           GqlStatus.EDGES_REMAIN,
           "A deleted node's key cannot be used again until its relationships have been deleted");
     }
-    writes.formerMarks().forget(vertex);
+    writes.ownSight().forget(vertex);
     entities.created(vertex, row);
   }
 
@@ -218,6 +219,12 @@ public final class Mutations {
     }
     unique.patching(vertex, stored);
     writes.patchVertex(vertex, stored);
+    Visibility visibility = execution.graph().visibility();
+    for (int i = 0; visibility.hidesAnything() && i < stored.size(); i++) {
+      if (visibility.mayHide(vertex.label(), stored.keyAt(i)) && !entities.isNew(vertex)) {
+        writes.noteSetting(vertex, stored.keyAt(i));
+      }
+    }
     entities.patched(vertex, stored);
     count(Counter.PROPERTIES_SET, stored.size());
   }
@@ -325,7 +332,7 @@ public final class Mutations {
     }
     count(Counter.RELATIONSHIPS_EXPIRED, expired.judge());
     unique.settle();
-    writes.formerMarks().clear();
+    writes.ownSight().clear();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (Counter counter : COUNTERS) {
       if (counts[counter.ordinal()] != 0) {

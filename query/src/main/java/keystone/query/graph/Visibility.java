@@ -35,6 +35,11 @@ public interface Visibility {
     return true;
   }
 
+  /** Whether the property can be hidden on a vertex of the label that shows. */
+  default boolean mayHide(int label, int property) {
+    return false;
+  }
+
   /** Whether what shows of a label's vertices can depend on their marks. */
   default boolean goesByMarks(int label) {
     return false;

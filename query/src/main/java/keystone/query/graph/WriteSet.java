@@ -33,7 +33,7 @@ public final class WriteSet {
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();
-  private final FormerMarks formerMarks = new FormerMarks();
+  private final OwnSight ownSight = new OwnSight();
   // By edge type. Only a MERGE that has matched an expiring edge adds any.
   private final Map<Integer, Set<VertexId>> namesForRenewals = new HashMap<>(0);
   private final BitSet renewedTypes = new BitSet(0);
@@ -192,12 +192,18 @@ public final class WriteSet {
 
   /** Records that the running statement changes these marks, which may decide what it sees. */
   public void noteRelabelling(VertexId vertex, PropertyMap patch) {
-    formerMarks.note(vertex, patch);
-    sizeBytes += FormerMarks.ENTRY_BYTES;
+    ownSight.noteRelabelling(vertex, patch);
+    sizeBytes += OwnSight.ENTRY_BYTES;
   }
 
-  public FormerMarks formerMarks() {
-    return formerMarks;
+  /** Records that it has set or removed a property that may be hidden from its user. */
+  public void noteSetting(VertexId vertex, int property) {
+    ownSight.noteSetting(vertex, property);
+    sizeBytes += OwnSight.ENTRY_BYTES;
+  }
+
+  public OwnSight ownSight() {
+    return ownSight;
   }
 
   /** Deletes a vertex. The transaction must delete its edges too. */

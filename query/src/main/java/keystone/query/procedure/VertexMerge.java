@@ -136,7 +136,7 @@ final class VertexMerge {
     for (VertexId vertex : group) {
       VertexId stored = entities.identified(vertex);
       PropertyMap row = entities.row(stored).unredacted();
-      PropertyMap asFound = execution.graph().writes().formerMarks().in(stored, row);
+      PropertyMap asFound = execution.graph().writes().ownSight().in(stored, row);
       // It goes by the rights alone, so that a refusal tells nothing of the values.
       Visibility visibility = execution.graph().visibility();
       if (!visibility.showsWholeVertex(vertex.label(), row)

@@ -65,6 +65,36 @@ final class OwnLabelsTest {
     assertThat(db.root("MATCH (n:Account) RETURN n.balance")).isEqualTo("[101][101]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SET m.balance = coalesce(m.balance, 0) + 1 | [6, null]
+          SET m.copy = m.balance                     | [5, 5]
+          SET m.copy = properties(m).balance         | [5, 5]
+          REMOVE m.balance                           | [null, null]
+          """)
+  void itSeesAHiddenPropertyOnceItHasSetIt(String then, String stored) {
+    db.root("MATCH (n:Account) SET n:Sealed");
+    String set = "REMOVE n:Sealed SET n.balance = 5 WITH n.id AS id ORDER BY id";
+
+    assertThat(db.as("ana", FIRST + set + " MATCH (m:Account {id: id}) " + then)).isEmpty();
+
+    assertThat(db.root(FIRST + "RETURN n.balance, n.copy")).isEqualTo(stored);
+  }
+
+  @Test
+  void butNoOtherVertexsAndOnlyUntilItEnds() {
+    db.root("MATCH (n:Account) SET n:Sealed");
+    String read = "MATCH (m:Account) RETURN m.balance ORDER BY m.id";
+    OpenTransaction open = db.begin("ana");
+
+    assertThat(open.run(FIRST + "SET n.balance = 5 WITH count(*) AS c " + read))
+        .isEqualTo("[5][null]");
+    assertThat(open.run(read)).isEqualTo("[null][null]");
+  }
+
   @Test
   void aNewVertexWithTheKeyGoesByItsOwnLabels() {
     String replace = "SET n:Sealed DELETE n CREATE (:Account:Archived {id: 1})";
