@@ -7,8 +7,12 @@
 | Under `--encoding windows-1252`, a file with UTF-8's byte-order mark gave `MÃ¼ller` | The mark was sought only after decoding | It is refused, at the file's start or a row's. Letting the mark choose would not serve a file that was joined from both kinds |
 | A mark before a row of joined files stayed in its key | Marks were dropped only at the file's start and before a repeated header | `Preambles` drops them before any record |
 | A second `sep=;` line became the vertex `sep=` | It was known only before the header | The same, if it names the file's delimiter. Any other has the wrong width |
-| A quoted heading with a line break was cut, and its rest became a row | The header was a line, and not a record | `FirstRecord` reads on while a quote is open. A header of several lines is doubted by [the rule for rows](030-found-quotes-swallowed-rows.md) |
+| A quoted heading with a line break was cut, and its rest became a row | The header was a line, and not a record | `FirstRecord` reads on while a quote is open. A header of several lines is doubted by [the rule for tabs](030-found-quotes-swallowed-rows.md), whatever its delimiter |
 
 An export's rows are left as they are, and so is the text inside quotes.
+
+**The first fix made three bugs,** which its tester, a model, found. A stray quote in a header with commas swallowed rows, since those were not
+doubted. And a repeated header became a vertex if its mark was inside the quotes, or if a heading had another kind of line break. `Cell.asHeading` now
+drops both differences. The tester also found that a repeated `sep=;;` or `SEP=;` was still a row.
 
 **Test.** `SavedFilesTest`, which failed for each of the four without the fix, and the tester's script.

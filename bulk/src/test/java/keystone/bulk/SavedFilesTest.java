@@ -2,6 +2,7 @@ package keystone.bulk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -24,6 +25,9 @@ final class SavedFilesTest extends ImportFixture {
         "\uFEFFid,name\na,Ann\n\uFEFFb,Bo\n",
         "\uFEFF\uFEFFid,name\r\n\uFEFFa,Ann\r\n\uFEFF\uFEFF\"b\",Bo",
         "id,name\na,Ann\n\uFEFF\nb,Bo\n\uFEFF",
+        "\"\uFEFFid\",\"name\"\na,Ann\n\"\uFEFFid\",\"name\"\nb,Bo\n",
+        "id,name\na,Ann\n\"\uFEFFid\",\"name\"\nb,Bo\n",
+        "sep=;\nid;name\na;Ann\nsep=;;\nSEP=;\nb;Bo\n",
         "sep=;\nid;name\na;Ann\nsep=;\nid;name\nb;Bo\n",
         "id;name\r\na;Ann\r\n\uFEFF\"sep=;\"\r\nid;name\r\nb;Bo\r\nsep=;",
         "sep=,\r\uFEFFid,name\ra,Ann\rsep=,\r\uFEFFid,name\rb,Bo\r"
@@ -64,7 +68,7 @@ final class SavedFilesTest extends ImportFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,\"size\n(w, h)\"\na,small\nb,large\n",
+        "id;\"size\n(w, h)\"\na;small\nid;\"size\r\n(w, h)\"\r\nb;large\r\n",
         "\"size\n(w, h)\";id\r\nsmall;a\r\n\"size\n(w, h)\";id\r\nlarge;b\r\n",
         "id\t\"size\n(w, h)\"\na\tsmall\nb\tlarge"
       })
@@ -78,9 +82,18 @@ final class SavedFilesTest extends ImportFixture {
     assertRefusalOf("id,\"a\n\"\"b\"\"\r\nc:long\"\n1,x\n").contains("line 4", "not a 64-bit");
   }
 
+  @ParameterizedTest
+  @ValueSource(chars = {'\t', ',', ';'})
+  void aStrayQuoteInAHeaderSwallowsNoRows(char delimiter) throws IOException {
+    assertRefusalOf("id,\"text\na,x\nb,5\"\nc,z\n".replace(',', delimiter))
+        .contains("line 1", "--no-quotes");
+  }
+
   @Test
-  void aStrayQuoteInAHeaderWithTabsSwallowsNoRows() throws IOException {
-    assertRefusalOf("id\t\"text\n1\ta\n2\tb\"\n3\tc\n").contains("line 1", "--no-quotes");
+  void aWrappedHeaderThatMayBeRowsLoadsOnceQuotesAreMeant() throws IOException {
+    reading = new ReadOptions(UTF_8, null, true, NumberStyle.PLAIN, Set.of(), 0, false);
+    assertThat(graphOf("id,\"size\n(w, h)\"\na,small\n"))
+        .containsExactly("A(id='a'){size\n(w, h)='small'}");
   }
 
   private void readAs(Charset encoding) {

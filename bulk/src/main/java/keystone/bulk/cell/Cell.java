@@ -131,14 +131,22 @@ public final class Cell {
     return new String(chars, start, end - start);
   }
 
-  /** Whether it is this heading, but for letter case and padding. */
+  /** Whether it is this heading, but for letter case, padding and what {@link #asHeading} drops. */
   public boolean isHeading(String heading) {
     int from = trimmedStart;
     int to = trimmedEnd;
+    if ((from < to && chars[from] == '\uFEFF') || heading.indexOf('\n') >= 0) {
+      return heading.equalsIgnoreCase(asHeading(trimmed()));
+    }
     return to - from == heading.length()
         && (from == to
             || Character.toLowerCase(chars[from]) == Character.toLowerCase(heading.charAt(0)))
         && heading.equalsIgnoreCase(new String(chars, from, to - from));
+  }
+
+  /** Without padding or a byte-order mark that a program has quoted, and with LF for each break. */
+  public static String asHeading(String text) {
+    return text.replaceFirst("\\A\uFEFF+", "").replaceAll("\r\n?", "\n").strip();
   }
 
   /** A view of a copy of the characters, which outlives the parser's buffer. */

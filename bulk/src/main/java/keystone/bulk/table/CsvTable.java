@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.bulk.BulkException;
+import keystone.bulk.cell.Cell;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -292,7 +293,7 @@ final class CsvTable implements Table {
           .ofSingleCsvRecord(headerLine)
           .getFields()
           .stream()
-          .map(String::strip)
+          .map(Cell::asHeading)
           .toList();
     } catch (CsvParseException e) {
       throw new BulkException(name + ", line " + line + ": " + CsvChunk.causeOf(e), e);

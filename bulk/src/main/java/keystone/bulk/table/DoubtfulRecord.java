@@ -12,7 +12,15 @@ import keystone.bulk.BulkException;
 final class DoubtfulRecord {
   private DoubtfulRecord() {}
 
-  /** Refuses such a record of several lines, unless the user has said what quotes mean. */
+  /** Refuses such a row, unless the user has said what quotes mean. */
+  static void requireOneRow(
+      CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
+    if (format.header().size() == 1 || (format.delimiter() != ',' && format.delimiter() != ';')) {
+      requireOne(record, format, options, file, line);
+    }
+  }
+
+  /** The same whatever the delimiter, for a header: its quote may be a slip of whoever typed it. */
   static void requireOne(
       CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
     if (options.quoting() == null && mayBeRows(record, format)) {
@@ -25,9 +33,6 @@ final class DoubtfulRecord {
   private static boolean mayBeRows(CharSequence record, CsvTable.Format format) {
     char delimiter = format.delimiter();
     int perRow = format.header().size() - 1;
-    if (perRow > 0 && (delimiter == ',' || delimiter == ';')) {
-      return false;
-    }
     // A bad row between the two says nothing about their quotes.
     List<String> lines = record.toString().lines().toList();
     return Stream.of(lines.getFirst(), lines.getLast())

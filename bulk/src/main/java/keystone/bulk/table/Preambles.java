@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
-import java.util.List;
+import java.util.regex.Pattern;
 import keystone.bulk.BulkException;
 
 /**
@@ -22,7 +23,7 @@ final class Preambles {
   private final String file;
   private final ReadOptions options;
   private final char[] markOfUtf8AsRead;
-  private final List<char[]> delimiterLines;
+  private final Pattern delimiterLine;
 
   /** The start and the end of each, in order. */
   private final IntArrayList found = new IntArrayList();
@@ -31,8 +32,9 @@ final class Preambles {
     this.file = file;
     this.options = options;
     markOfUtf8AsRead = new String(MARK_OF_UTF_8, options.encoding()).toCharArray();
-    String line = "sep=" + delimiter;
-    delimiterLines = List.of(line.toCharArray(), ('"' + line + '"').toCharArray());
+    delimiterLine =
+        Pattern.compile(
+            "(\"?)(?i:sep)=%1$s\\1(?:%1$s)*+".formatted(Pattern.quote(String.valueOf(delimiter))));
   }
 
   /** Refuses bytes that say that they are UTF-8, if they are to be read as something else. */
@@ -63,10 +65,9 @@ final class Preambles {
       throw otherMark(file, line, options.encoding());
     }
     int to = chars[end - 1] == '\r' ? end - 1 : end;
-    for (char[] named : delimiterLines) {
-      if (to - from == named.length && startsWith(chars, from, to, named)) {
-        from = to;
-      }
+    boolean mayNameIt = to - from > 4 && (chars[from + 3] == '=' || chars[from + 4] == '=');
+    if (mayNameIt && delimiterLine.matcher(CharBuffer.wrap(chars, from, to - from)).matches()) {
+      from = to;
     }
     if (from > start) {
       found.add(start);

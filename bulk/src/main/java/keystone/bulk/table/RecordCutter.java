@@ -127,7 +127,7 @@ final class RecordCutter {
   private void endRecord(int end, boolean hasSeveralLines) {
     preambles.lookAt(buffer, cut, end, line + linesBeforeCut);
     if (hasSeveralLines) {
-      DoubtfulRecord.requireOne(
+      DoubtfulRecord.requireOneRow(
           CharBuffer.wrap(buffer, cut, end - cut), format, options, file, line + linesBeforeCut);
     }
   }

@@ -73,7 +73,8 @@ final class RepeatedHeaders {
     }
     for (int column = 0; column < Math.min(held.size(), format.header().size()); column++) {
       String heading = format.header().get(column);
-      if (!held.get(column).isHeading(heading) || !held.get(column).text().contains(heading)) {
+      if (!held.get(column).isHeading(heading)
+          || !Cell.asHeading(held.get(column).text()).contains(heading)) {
         problems.add(
             file,
             line,
