@@ -9,7 +9,7 @@ were dated 28 s before they were made. A restore to a time within the sleep woul
 again, the leap passed for a wrong clock. A new leader did the same if most members had ever slept, since their time follows no step.
 
 **Fix (A14).** A clock that gets ahead of the reports is in doubt until the nodes bear it out, or most have been heard over a second later, when the sockets have
-drained. Meanwhile the leader answers no request about history. After 1.5 s it dates by its own clock, since a late date gives no restore a later write.
+drained. Meanwhile the leader begins no epoch or checkpoint. What was under way is dated by its own clock, since a late date gives no restore a later write.
 
 | Idea | Why not |
 |---|---|
@@ -17,9 +17,13 @@ drained. Meanwhile the leader answers no request about history. After 1.5 s it d
 | Take a report as fresh if it names a later version | An idle cluster makes none, so the doubt would last |
 
 **Cost.** The archive, checkpoints and the feed wait for about a second when a leader's clock leaps wrongly, or one with a clock ahead is elected. After a
-real sleep they wait for a heartbeat. If most nodes are down, a wrong clock dates late until they return.
+real sleep they wait for a heartbeat. If most nodes are down then, the archive, new checkpoints and a rebuild wait until they return.
+
+**Two gaps in the fix.** A tester (a model) found both on real processes. A clock that had once been found wrong was never doubted again, so its sleep still dated
+history early (A14d). And after 1.5 s without a verdict the leader went by its own clock, so a wrong step during a pause of the nodes dated an epoch an hour
+late, and a restore to a time passed it over (A14e).
 
 **Not covered.** A machine that wakes with its clock still at the time of its sleep knows nothing of the gap until most nodes have been heard. That
 matters only if its member is still the leader then, and has committed a write first.
 
-**Tests.** Two more cases of `HistoryTimeTest`, with the broken rules A14b and A14c. The same 25 sleeps now date no epoch early.
+**Tests.** Four more cases of `HistoryTimeTest`, with the broken rules A14b to A14e. The same 25 sleeps now date no epoch early.

@@ -71,6 +71,40 @@ final class HistoryTimeTest {
   }
 
   @Test
+  void norDoesTheSleepOfAClockThatWasWrongBefore() {
+    members.forEach(each -> each.setClockError(6_000));
+    cluster.runMillis(5_000);
+    nodes.forEach(SimProcess::pause);
+    members.forEach(each -> each.setClockError(36_000));
+    nodes.forEach(each -> each.setClockError(30_000));
+    long wokeMillis = nodes.getFirst().epochMillis();
+    var reply = history.lookWithRouting(0);
+    cluster.runMillis(300);
+    nodes.forEach(SimProcess::resume);
+
+    assertThat(cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis())
+        .isBetween(wokeMillis, nodes.getFirst().epochMillis() + 2_000);
+  }
+
+  @Test
+  void whileTheNodesAreSilentOnlyAClockInDoubtDatesNoEpoch() {
+    Stream.concat(members.stream(), nodes.stream())
+        .forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    cluster.runMillis(3_037);
+    nodes.forEach(SimProcess::pause);
+    cluster.runMillis(6_000);
+    var before = history.lookWithRouting(0);
+    cluster.runMillis(3_000);
+    members.forEach(each -> each.setClockError(HOURS.toMillis(2)));
+    var after = history.lookWithRouting(0);
+    cluster.runMillis(3_000);
+
+    assertThat(before).isCompleted();
+    assertThat(after).isCompletedExceptionally();
+    assertThat(look().version()).isPositive();
+  }
+
+  @Test
   void aStepOfTheMembersAloneDatesNothingLate() {
     cluster.runMillis(3_037);
     members.forEach(each -> each.setClockError(HOURS.toMillis(1)));

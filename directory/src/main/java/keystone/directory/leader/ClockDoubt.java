@@ -13,30 +13,34 @@ final class ClockDoubt {
   /** Under the two seconds for which a client waits. */
   private static final long LONGEST_WAIT_NANOS = DRAIN_NANOS * 3 / 2;
 
-  private boolean isAhead;
+  /** The least by which the clock has been ahead since the doubt began, or 0. */
+  private long leadMillis;
+
   private boolean isWrong;
   private long sinceNanos;
 
-  void note(boolean isAheadNow, long nowNanos) {
-    if (isAheadNow != isAhead) {
-      isAhead = isAheadNow;
+  /** A clock that is known to be wrong may sleep too, so each further leap is doubted anew. */
+  void note(long aheadMillis, long nowNanos) {
+    if (leadMillis == 0 || aheadMillis > leadMillis + ReportedTime.ROUGHNESS_MILLIS) {
+      leadMillis = aheadMillis;
       isWrong = false;
       sinceNanos = nowNanos;
     }
+    leadMillis = Math.min(leadMillis, aheadMillis);
   }
 
   /** Most nodes have reported since this time, and the clock has been compared with that. */
   void heardMostSince(long nanos) {
-    isWrong = isWrong || (isAhead && nanos - sinceNanos > DRAIN_NANOS);
+    isWrong = isWrong || (leadMillis > 0 && nanos - sinceNanos > DRAIN_NANOS);
   }
 
   /** Whether the clock is ahead of the reports, and may yet be right. */
   boolean isOpen() {
-    return isAhead && !isWrong;
+    return leadMillis > 0 && !isWrong;
   }
 
-  /** Nodes that are down give no verdict, so the wait for one is bounded. */
-  boolean awaitsVerdict(long nowNanos) {
-    return isOpen() && nowNanos - sinceNanos < LONGEST_WAIT_NANOS;
+  /** Nodes that are down give no verdict, so only what stores a date waits for one for good. */
+  boolean awaitsVerdict(boolean storesDate, long nowNanos) {
+    return isOpen() && (storesDate || nowNanos - sinceNanos < LONGEST_WAIT_NANOS);
   }
 }

@@ -79,14 +79,14 @@ final class ClusterClock {
   }
 
   /** Whether the nodes' next reports will tell what history is to be dated by. */
-  boolean awaitsVerdict() {
+  boolean awaitsVerdict(boolean storesDate) {
     var _ = compare(loop.epochMillis());
-    return doubt.awaitsVerdict(loop.nowNanos());
+    return doubt.awaitsVerdict(storesDate, loop.nowNanos());
   }
 
   private long compare(long ownMillis) {
     long borneMillis = bearOut(ownMillis);
-    doubt.note(borneMillis < ownMillis, loop.nowNanos());
+    doubt.note(Math.max(0, ownMillis - borneMillis), loop.nowNanos());
     return borneMillis;
   }
 

@@ -36,7 +36,7 @@ final class HistoryService {
   }
 
   void receive(Peer from, HistoryRequest request) {
-    if (clock.time().membersSeconds() == 0 || clock.awaitsVerdict()) {
+    if (clock.time().membersSeconds() == 0 || clock.awaitsVerdict(storesDate(request))) {
       return;
     }
     ReplicatedLog.Completion answer =
@@ -53,6 +53,14 @@ final class HistoryService {
           new Command.ChangeHistory(command, clock.historyMillis(), clock.membersNowSeconds()));
       rounds.afterNext(answer);
     }
+  }
+
+  /** An epoch of the archive takes its time from a reply with routing (A3). */
+  private static boolean storesDate(HistoryRequest request) {
+    return request.imageVersion() != HistoryRequest.NO_IMAGE
+        || request.command() instanceof HistoryCommand.Take
+        || request.command() instanceof HistoryCommand.Schedule
+        || request.command() instanceof HistoryCommand.Reinstate;
   }
 
   private HistoryReply reply(HistoryRequest request) {
