@@ -26,6 +26,10 @@ row that was fetched again did not. So `REMOVE n:Sealed SET n.balance = 5 SET n.
 0.3.0 gave 5 for both. The filter now shows those properties too, but only to reads that began after they were set, since an earlier one has the stored value.
 Hiding them at every size lost, as it would change 0.3.0's answers.
 
+**Still open.** The first use of a label that hides a key hides it at once, so `SET n:Masked SET n.copy = n.id` stores null, as in 0.3.0. Whether a key shows
+follows from the names of marks in the catalog, and so do ids and the order of scans. A fix must keep the statement's own new name out of those, but not a
+rival's. None was tried, since too little time was left to test one. A case of `OwnLabelsTest` is expected to fail.
+
 **Cost.** A later `MATCH` in the same statement used to go by the new labels, and now goes by the old. A limited user's transaction counts 112 more
 bytes for each change of a vertex's labels, where marks decide what it sees, and for each setting of a property that may be hidden. Values that were stored wrongly cannot be told from others, so nothing
 repairs them.

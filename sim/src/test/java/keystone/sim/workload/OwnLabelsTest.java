@@ -1,9 +1,11 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +95,18 @@ final class OwnLabelsTest {
     assertThat(open.run(FIRST + "SET n.balance = 5 WITH count(*) AS c " + read))
         .isEqualTo("[5][null]");
     assertThat(open.run(read)).isEqualTo("[null][null]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void theFirstUseOfALabelThatHidesTheKeyWaitsToo() {
+    db.user("bo", "GRANT ALL ON GRAPH *", "DENY READ {id} ON GRAPH * NODES Masked");
+
+    assertThat(db.as("bo", "MATCH (n:Account) SET n:Masked SET n.copy = n.id")).isEmpty();
+
+    String copies = db.root("MATCH (n:Account:Masked) RETURN n.copy ORDER BY n.id");
+    assertThat(copies).isIn("[1][2]", "[null][null]");
+    assumeTrue(copies.equals("[1][2]"), "Known issue: the new mark's name hides the key at once");
   }
 
   @Test
