@@ -28,6 +28,9 @@ The same tester showed two more ways to be left out. The directory logs neither 
 | Was shutting down | It ends its transactions whenever it loses its session, so the others are right not to miss it | Missing it too would fail both commands for 20 s after every clean stop |
 | Was given up before the asked one started, or came and went during that one's own pause | The asked one counts every proxy that is gone as missing, for 20 s from its own new session | The returning one could end its transactions if a session had opened meanwhile. But after a stall of a whole machine every proxy opens one, so writes would fail that now only wait |
 
+A tester of that fix (a model) saw such a proxy return to the routing table with its new session, and be missed after its clean end. It had withdrawn
+only once, as in 0.3.0. It now withdraws each session.
+
 **Cost.** After a proxy's crash, both commands fail for 20 s unless it restarts at its address. They also fail for a proxy's first 20 s while the directory
 remembers an address without a proxy. A statement in batches no longer outlives such a pause, and a request that arrives just as it ends may fail as
 retryable. So do the transactions of a proxy that stands still for 1.5 s while it shuts down.
@@ -38,4 +41,4 @@ retryable. So do the transactions of a proxy that stands still for 1.5 s while i
 tried. Listing every live session would also change drivers' routing tables, and the detection of restarts. And it would not do for a pause, since only the
 address tells a proxy's restart from another proxy: nothing else that is sent names a process across its sessions. `ActivityTest` has it as a known issue.
 
-**Tests.** Eight cases of `ActivityTest`, with the broken rules W18a to W18d.
+**Tests.** Nine cases of `ActivityTest`, with the broken rules W18a to W18d.

@@ -50,6 +50,8 @@ final class Departure {
   private volatile @Nullable Long loneTableNanos;
   private volatile boolean refusing;
   private volatile boolean ending;
+  private final CompletableFuture<Boolean> withdrawn = new CompletableFuture<>();
+  private long withdrawnSession;
 
   /** One of the proxy's loops. Only that loop may use the rest. */
   record Member(Loop loop, ProxyList proxies, BooleanSupplier isIdle) {}
@@ -93,24 +95,41 @@ final class Departure {
   private boolean run(Member member, BooleanSupplier hasClients) {
     long startNanos = member.loop.nowNanos();
     awaitSuccessor(member, hasClients);
-    CompletableFuture<Boolean> withdrawn = new CompletableFuture<>();
     hub.noteLeaving();
-    member.proxies.directory().submit(new SessionCommand.Withdraw(), _ -> withdrawn.complete(true));
+    withdraw(member);
     // A driver may hold a table that names this proxy, and have no connection to it yet.
     BooleanSupplier unneeded =
         () -> !hasPeers(member) && (withdrawn.isDone() || !hasClients.getAsBoolean());
-    Fiber.pollUntil(() -> withdrawn.isDone() || unneeded.getAsBoolean(), WITHDRAW_NANOS);
-    Fiber.pollUntil(unneeded, TABLES_EXPIRE_NANOS);
-    Fiber.pollUntil(
+    pollUntil(member, () -> withdrawn.isDone() || unneeded.getAsBoolean(), WITHDRAW_NANOS);
+    pollUntil(member, unneeded, TABLES_EXPIRE_NANOS);
+    pollUntil(
+        member,
         () -> unneeded.getAsBoolean() || !isLoneTableHeld(member.loop.nowNanos()),
         startNanos + LONE_TABLE_NANOS - member.loop.nowNanos());
     refusing = true;
     BooleanSupplier idle = () -> members.stream().allMatch(Departure::isIdle);
-    Fiber.pollUntil(idle, FINISH_NANOS - LAST_BATCH_NANOS);
+    pollUntil(member, idle, FINISH_NANOS - LAST_BATCH_NANOS);
     ending = true;
-    boolean finished = Fiber.pollUntil(idle, LAST_BATCH_NANOS);
+    boolean finished = pollUntil(member, idle, LAST_BATCH_NANOS);
     Fiber.sleep(LINGER_NANOS);
     return finished;
+  }
+
+  private void withdraw(Member member) {
+    withdrawnSession = hub.sessionId();
+    member.proxies.directory().submit(new SessionCommand.Withdraw(), _ -> withdrawn.complete(true));
+  }
+
+  /** Meanwhile it withdraws any new session too, which would put it back in the table. */
+  private boolean pollUntil(Member member, BooleanSupplier reached, long limitNanos) {
+    return Fiber.pollUntil(
+        () -> {
+          if (hub.sessionId() != withdrawnSession) {
+            withdraw(member);
+          }
+          return reached.getAsBoolean();
+        },
+        limitNanos);
   }
 
   /** In a rolling restart its only peer may still be starting, and clients have nowhere to go. */

@@ -135,6 +135,20 @@ final class ActivityTest {
   }
 
   @Test
+  void andIsNotMissedOnceItHasGone() {
+    Machine proxy = cluster.cluster.proxies().getLast();
+    proxy.stop();
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    proxy.pause();
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    proxy.resume();
+    cluster.runUntil(() -> !proxy.isRunning());
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
+  }
+
+  @Test
   void aProxyThatStartsDuringAPauseCountsFromItsStart() {
     OpenTransaction open = pauseProxyOfOpenTransaction(Duration.ofSeconds(4));
     restartAsker();
