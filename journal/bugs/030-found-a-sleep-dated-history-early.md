@@ -23,7 +23,8 @@ real sleep they wait for a heartbeat. If most nodes are down then, the archive, 
 history early (A14d). And after 1.5 s without a verdict the leader went by its own clock, so a wrong step during a pause of the nodes dated an epoch an hour
 late, and a restore to a time passed it over (A14e).
 
-**Not covered.** A machine that wakes with its clock still at the time of its sleep knows nothing of the gap until most nodes have been heard. That
-matters only if its member is still the leader then, and has committed a write first.
+**Not covered.** If most members wake with their clocks still at the time of their sleep, history is dated early until those are put right. The members bear the
+leader out, and the nodes' later time looks just like a wrong step of their own. Preferring the nodes would date late in that case, and was not tried. We had
+guessed that it ends once most nodes are heard, but the case of `HistoryTimeTest` that shows it, and is expected to fail, proved otherwise.
 
 **Tests.** Four more cases of `HistoryTimeTest`, with the broken rules A14b to A14e. The same 25 sleeps now date no epoch early.

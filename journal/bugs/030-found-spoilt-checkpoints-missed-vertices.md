@@ -21,6 +21,7 @@ checkpoint without entries. Its constraints are still listed. Plans are shared b
 **Cost.** At a suspect, a lookup by a unique value is a scan. A sound checkpoint of level 1 is suspected only after a rebuild or the drop of a constraint, and only if the
 fence's history is broken on both sides, as it also is by switching the feed, or by 128 changes of the schema.
 
-**What stays.** A cluster that is restored from a spoilt checkpoint lacks those entries until its check of inherited constraints (U11) has added them.
+**What stays.** A cluster that is restored from a spoilt checkpoint lacks those entries until its check of inherited constraints (U11) has added them. Scanning
+until then would slow every cluster that comes from 0.3.0, and was not tried. A case of `InheritedSchemaTest` shows a lookup in that state, and is expected to fail.
 
 **Tests.** `RebuildHistoryTest.oneThatAKilledCommandLeavesMissesNoUniqueValue`, with the broken rule K5r, and `DoubtedEntriesTest`.

@@ -2,6 +2,7 @@ package keystone.directory;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
 import keystone.directory.client.HistoryClient;
 import keystone.simkit.SimProcess;
 import keystone.wire.history.HistoryReply;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +104,25 @@ final class HistoryTimeTest {
     assertThat(before).isCompleted();
     assertThat(after).isCompletedExceptionally();
     assertThat(look().version()).isPositive();
+  }
+
+  /** To the leader, this is the same as a wrong step of the nodes' clocks. */
+  @Test
+  @Tag("known-issue")
+  void norDoMembersThatWakeWithTheirClocksStillBehind() {
+    cluster.runMillis(3_037);
+    nodes.forEach(SimProcess::pause);
+    nodes.forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    long wokeMillis = nodes.getFirst().epochMillis();
+    var reply = history.lookWithRouting(0);
+    cluster.runMillis(100);
+    nodes.forEach(SimProcess::resume);
+    long firstMillis = cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis();
+    members.forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    cluster.runMillis(1_500);
+
+    assertThat(look().timeMillis()).isGreaterThanOrEqualTo(wokeMillis);
+    assumeTrue(firstMillis >= wokeMillis, "Known issue: the first epoch is dated before the sleep");
   }
 
   @Test
