@@ -27,4 +27,8 @@ late, and a restore to a time passed it over (A14e).
 leader out, and the nodes' later time looks just like a wrong step of their own. Preferring the nodes would date late in that case, and was not tried. We had
 guessed that it ends once most nodes are heard, but the case of `HistoryTimeTest` that shows it, and is expected to fail, proved otherwise.
 
+A later tester (a model) found a second case after the server's last change. A leader that is known to be 60 s ahead sleeps for 30 s, and wakes with
+its clock set right. Its lead has fallen, so it is not doubted anew, and a checkpoint was dated 28 s early. Doubting a fall too would cover most of that, and
+was not tried. `norDoesTheSleepOfAWrongClockThatWakesSetRight` is expected to fail.
+
 **Tests.** Four more cases of `HistoryTimeTest`, with the broken rules A14b to A14e. The same 25 sleeps now date no epoch early.

@@ -346,3 +346,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Three functions of APOC differed from it in corners](030-found-three-corners-of-apoc.md)
 - [A command's uploads failed too soon, or too late](030-found-uploads-had-their-own-patience.md)
 - [A repeated `CREATE CONSTRAINT` named no duplicates](030-found-a-repeat-named-no-duplicates.md)
+- [Two reproductions failed once, on a machine that was also running the test suite](030-found-two-reproductions-failed-once.md)

@@ -89,6 +89,24 @@ final class HistoryTimeTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void norDoesTheSleepOfAWrongClockThatWakesSetRight() {
+    members.forEach(each -> each.setClockError(60_000));
+    cluster.runMillis(5_000);
+    nodes.forEach(SimProcess::pause);
+    Stream.concat(members.stream(), nodes.stream()).forEach(each -> each.setClockError(30_000));
+    long wokeMillis = nodes.getFirst().epochMillis();
+
+    var reply = history.lookWithRouting(0);
+    cluster.runMillis(300);
+    nodes.forEach(SimProcess::resume);
+
+    long datedMillis = cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis();
+    assertThat(datedMillis).isLessThanOrEqualTo(nodes.getFirst().epochMillis() + 2_000);
+    assumeTrue(datedMillis >= wokeMillis, "Known issue: the first epoch is dated before the sleep");
+  }
+
+  @Test
   void whileTheNodesAreSilentOnlyAClockInDoubtDatesNoEpoch() {
     Stream.concat(members.stream(), nodes.stream())
         .forEach(each -> each.setClockError(HOURS.toMillis(1)));
