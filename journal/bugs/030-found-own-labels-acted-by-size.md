@@ -30,6 +30,10 @@ Hiding them at every size lost, as it would change 0.3.0's answers.
 follows from the names of marks in the catalog, and so do ids and the order of scans. A fix must keep the statement's own new name out of those, but not a
 rival's. None was tried, since too little time was left to test one. A case of `OwnLabelsTest` is expected to fail.
 
+A later tester (a model) found more after the server's last change, and each has such a case too. A later `MATCH` gives null for a hidden value that the statement
+has set, if it created the vertex or the first label hides the property. In the second case `properties(m)` now has the value, where 0.3.0 had not. And each
+setting is counted, even of one vertex's one property, so three million fail where 0.3.0 took them.
+
 **Cost.** A later `MATCH` in the same statement used to go by the new labels, and now goes by the old. A limited user's transaction counts 112 more
 bytes for each change of a vertex's labels, where marks decide what it sees, and for each setting of a property that may be hidden. Values that were stored wrongly cannot be told from others, so nothing
 repairs them.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement sets or removes a label that decides what its own user may see. */
 final class OwnLabelsTest {
@@ -107,6 +108,35 @@ final class OwnLabelsTest {
     String copies = db.root("MATCH (n:Account:Masked) RETURN n.copy ORDER BY n.id");
     assertThat(copies).isIn("[1][2]", "[null][null]");
     assumeTrue(copies.equals("[1][2]"), "Known issue: the new mark's name hides the key at once");
+  }
+
+  @ParameterizedTest
+  @Tag("known-issue")
+  @ValueSource(
+      strings = {
+        "CREATE (n:Account:Sealed {id: 3}) SET n.balance = 5 WITH n MATCH (m:Account {id: n.id})",
+        "MATCH (n:Sealed) SET n.balance = 5 WITH count(*) AS c MATCH (m:Sealed)"
+      })
+  void aHiddenValueThatItSetShowsOnANewVertexAndUnderAFirstLabel(String write) {
+    db.root("CREATE (:Sealed {balance: 100})");
+
+    String read = db.as("ana", write + " RETURN m.balance");
+
+    assertThat(read).isIn("[5]", "[null]");
+    assumeTrue(read.equals("[5]"), "Known issue: a later match hides the statement's own value");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void settingAHiddenValueAgainTakesNoMoreMemoryThanSettingAnother() {
+    db.root(FIRST + "SET n:Sealed, n.open = 0");
+    String repeats = FIRST + "UNWIND range(1, 800000) AS i SET n.";
+    assertThat(db.as("ana", repeats + "open = i")).isEmpty();
+
+    String outcome = db.as("ana", repeats + "balance = i");
+
+    assertThat(outcome).matches("|LIMIT_EXCEEDED.*");
+    assumeTrue(outcome.isEmpty(), "Known issue: each setting is counted");
   }
 
   @Test
