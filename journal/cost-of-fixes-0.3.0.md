@@ -40,6 +40,16 @@ With later fixes, and seed 38261:
 
 The fixes now cost about 7% of CPU: every new run took more than every old one. Which fix does that was not traced.
 
+With seed 46703:
+
+| | 74554d49 | 65460e9b |
+|---|---|---|
+| CPU for a traversal, µs | 388, 422, 371 | 387, 427, 430 |
+| Traversals' p99, ms | 21.2, 24.2, 21.8 | 22.9, 24.2, 28.2 |
+| Writes' p99, ms | 30.7, 35.3, 31.9 | 33.3, 34.8, 40.2 |
+
+Every run held, with no error and 13 index builds. The medians of CPU are 10% apart, but two of the three pairs are within about 1%.
+
 ## Twelve nodes
 
 | | 74554d49 | f8662cbf |
@@ -50,6 +60,22 @@ The fixes now cost about 7% of CPU: every new run took more than every old one. 
 | Writes' p99, ms | 25.1, 26.0, 24.8 | 27.1, 26.4, 25.7 |
 
 Every run held, with no error and 17 index builds. In each pair the new build's median was about 0.5 ms later, and its p99 over 1 ms.
+
+With later fixes, and seed 83419:
+
+| | 74554d49 | 2186224c |
+|---|---|---|
+| Held | Yes, yes, yes | Yes, yes, yes |
+| Seconds that the cores waited for their host | 17.6, 5.3, 1.4 | 8.4, 1.5, 2.5 |
+| CPU for a traversal, µs | 1,357, 1,271, 1,242 | 1,349, 1,322, 1,304 |
+| Traversals' median, ms | 9.7, 9.3, 9.3 | 9.6, 9.7, 9.7 |
+| Their p99, ms | 18.9, 18.3, 18.3 | 19.3, 19.6, 19.8 |
+| Writes' p99, ms | 26.2, 25.2, 25.1 | 26.5, 25.3, 26.0 |
+| Errors | 0, 0, 0 | 0, 0, 0 |
+| Index builds completed | 17, 17, 17 | 16, 16, 17 |
+| The longest, s | 6.9, 6.5, 6.4 | 6.5, 7.2, 6.8 |
+
+The median of CPU is 4% higher, which is within the old build's range. The traversals' p99 is again about 1 ms later.
 
 ## Large partitions
 
