@@ -15,4 +15,8 @@ An export's rows are left as they are, and so is the text inside quotes.
 doubted. And a repeated header became a vertex if its mark was inside the quotes, or if a heading had another kind of line break. `Cell.asHeading` now
 drops both differences. The tester also found that a repeated `sep=;;` or `SEP=;` was still a row.
 
+**The second fix left one, and made one,** which another tester, a model, found. A stray quote that closed in an earlier column of the last row made the header wider
+than either line, so all rows were swallowed. A header is now also doubted if its first and last lines are equally wide. And a row whose only text is the
+key `Sep=` is dropped. It has the bytes of a line that names the delimiter, so that stays open, with a case that is expected to fail.
+
 **Test.** `SavedFilesTest`, which failed for each of the four without the fix, and the tester's script.

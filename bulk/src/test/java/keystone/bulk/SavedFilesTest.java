@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +89,22 @@ final class SavedFilesTest extends ImportFixture {
   void aStrayQuoteInAHeaderSwallowsNoRows(char delimiter) throws IOException {
     assertRefusalOf("id,\"text\na,x\nb,5\"\nc,z\n".replace(',', delimiter))
         .contains("line 1", "--no-quotes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\r\n\r\n"})
+  void norIfItClosesInAnEarlierColumnOfTheLastRow(String end) throws IOException {
+    assertRefusalOf("id,name,\"note\na,Ann,x\nb,pipe 5\",z" + end)
+        .contains("line 1", "--no-quotes");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aRowThatSpellsTheLineOfADelimiterIsLoaded() throws IOException {
+    List<String> graph = graphOf("id,name\na,Ann\nSep=,\n");
+
+    assertThat(graph).contains("A(id='a'){name='Ann'}");
+    assumeTrue(graph.size() == 2, "Known issue: it is taken for the start of a joined file");
   }
 
   @Test

@@ -129,7 +129,7 @@ final class CsvTable implements Table {
                 names, found, !options.exported() && isPadded(first, found), text.read() < 0);
         text.reset();
         if (line > headerLine + 1) {
-          DoubtfulRecord.requireOne(first, format, options, name, headerLine);
+          DoubtfulRecord.requireOneHeader(first, format, options, name, headerLine);
         }
       } else {
         format = earlier;

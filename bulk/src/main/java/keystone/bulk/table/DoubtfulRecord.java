@@ -1,7 +1,6 @@
 package keystone.bulk.table;
 
 import java.util.List;
-import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 
 /**
@@ -15,27 +14,38 @@ final class DoubtfulRecord {
   /** Refuses such a row, unless the user has said what quotes mean. */
   static void requireOneRow(
       CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
-    if (format.header().size() == 1 || (format.delimiter() != ',' && format.delimiter() != ';')) {
-      requireOne(record, format, options, file, line);
+    boolean isCsv =
+        format.header().size() != 1 && (format.delimiter() == ',' || format.delimiter() == ';');
+    if (!isCsv && options.quoting() == null && mayBeRows(record, format, false)) {
+      throw refusal(file, line);
     }
   }
 
   /** The same whatever the delimiter, for a header: its quote may be a slip of whoever typed it. */
-  static void requireOne(
+  static void requireOneHeader(
       CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
-    if (options.quoting() == null && mayBeRows(record, format)) {
-      throw new BulkException(
-          "%s, line %d: cannot tell whether quotes join this line and those after it into one row, since they have the header's width. Pass --quotes if they do, or --no-quotes if they are text"
-              .formatted(file, line));
+    if (options.quoting() == null && mayBeRows(record, format, true)) {
+      throw refusal(file, line);
     }
   }
 
-  private static boolean mayBeRows(CharSequence record, CsvTable.Format format) {
-    char delimiter = format.delimiter();
-    int perRow = format.header().size() - 1;
+  private static BulkException refusal(String file, long line) {
+    return new BulkException(
+        "%s, line %d: cannot tell whether quotes join this line and those after it into one row, since they have the header's width. Pass --quotes if they do, or --no-quotes if they are text"
+            .formatted(file, line));
+  }
+
+  private static boolean mayBeRows(CharSequence record, CsvTable.Format format, boolean isHeader) {
     // A bad row between the two says nothing about their quotes.
     List<String> lines = record.toString().lines().toList();
-    return Stream.of(lines.getFirst(), lines.getLast())
-        .allMatch(line -> line.chars().filter(c -> c == delimiter).count() >= perRow);
+    long first = delimitersIn(lines.getFirst(), format);
+    long last = delimitersIn(lines.getLast(), format);
+    // A stray quote in a header can make it wider than its first line, and so than the rows.
+    return Math.min(first, last) >= format.header().size() - 1
+        || (isHeader && first > 0 && first == last);
+  }
+
+  private static long delimitersIn(String line, CsvTable.Format format) {
+    return line.chars().filter(c -> c == format.delimiter()).count();
   }
 }
