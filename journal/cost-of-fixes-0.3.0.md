@@ -50,6 +50,24 @@ With seed 46703:
 
 Every run held, with no error and 13 index builds. The medians of CPU are 10% apart, but two of the three pairs are within about 1%.
 
+With seed 27653:
+
+| | 74554d49 | 2186224c |
+|---|---|---|
+| Held | **No**, **no**, yes | Yes, yes, yes |
+| Seconds that the cores waited for their host | 52.3, 2.1, 0.4 | 1.6, 8.9, 0.5 |
+| CPU for a traversal, µs | 482, 413, 386 | 415, 456, 404 |
+| Busy cores | 6.3, 5.4, 5.0 | 5.4, 5.9, 5.2 |
+| Traversals' median, ms | 14.4, 9.9, 9.7 | 10.0, 11.1, 9.8 |
+| Their p99, ms | **183.3**, 39.2, 22.4 | 26.0, 35.6, 22.9 |
+| Writes' p99, ms | **177.2**, **52.7**, 32.6 | 36.9, 49.4, 32.8 |
+| Errors | 0, 0, 0 | 0, 0, 0 |
+| Index builds completed | 13, 13, 13 | 13, 13, 13 |
+| The longest, s | 10.0, 9.2, 8.5 | 9.2, 8.8, 8.4 |
+
+The medians of CPU are level, at 413 and 415 µs, but the host was busy during the old build's first run. In the last pair, which was the quietest, the new
+build took 5% more. The old build's second miss came on a quiet host, so such misses are older than the fixes.
+
 ## Twelve nodes
 
 | | 74554d49 | f8662cbf |
