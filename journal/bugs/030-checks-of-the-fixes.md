@@ -14,14 +14,21 @@ All testers were models, and none had written the fix that it tested. The fixes 
 | Imports, retentions' commits, path searches, HTTP, stamps, renewals | The tester of imports' and Cypher's fixes | Four finds, two of them regressions. All are fixed, but for a last instant of `import --from`. 21,375 path statements matched brute force |
 | C6's second part, `SHOW TRANSACTIONS`, reordered replays | The tester of the fixes of rights | A new lost update in replays, a wrongly accepted cursor, and a commit that lacked its fix, all mended. Two narrow leaks and a lower limit on relabelling are open |
 | Connections to endpoints, unfinished restores, proxies that restart together, slow updates | The tester of the stores' and restarts' fixes | A new lost update in slow updates, and two gaps in restores. All are fixed, the last two without a test in the project |
-| Long updates under rights, expiry and deletes; the promises as a whole | The third tester of the promises | No loss or wrong answer in 59,228 requests through 197 faults. Two fixes were incomplete, and one still is. An old checker's 31 mismatches for limited users at checkpoints probably follow the new rule, but were not traced |
+| Long updates under rights, expiry and deletes; the promises as a whole | The third tester of the promises | No loss or wrong answer in 59,228 requests through 197 faults. Two fixes were incomplete, and one still is. An old checker's 31 mismatches for limited users at checkpoints were not traced then |
 | The feed under TLS and cuts, tokens, WebSockets, Spark | The third tester of connectors | Three finds, all from 0.3.0, all fixed. Kafka's connector could not be fetched |
 | Mixed releases, rebuilds, S3 under faults | The third tester of operators' tools | Four finds, all fixed |
 | Commands' patience, shorter retentions, W18, quotes, the current cursor | The tester of commands' fixes | Five finds, two of them regressions. All are fixed, but for two cases of `SHOW TRANSACTIONS` |
 | Keys across a rebuild, last labels | The tester of last labels | Two regressions, both fixed |
 | I5 and I6, keys with changes of the catalog, reading batches, gaps in ids | The tester of replays | A long replay stored a wrong value for a limited user, which was new and is fixed. Two calls still leave their key free |
 | Erasure's deadline, rebuilds beside checkpoints, misplaced objects, dates of history | The tester of history's fixes | Three finds, one a regression, all fixed. Once, all three members exited as its shell ended, which it put down to its harness |
-| D4, E3, relays, H1, H6, H11, benching, the width of a constraint's build | Nobody yet | |
+| Long updates, last labels, relays, lossy links, constraints' builds; the promises as a whole | The fourth tester of the promises | Two finds from 0.3.0 about limited users' labels, both fixed, and one missing example of duplicates. The old checker's mismatches were its own: it lacked K13 |
+| The feed, keys, pages, APOC and GDS | The fourth tester of connectors | Four finds, two of them regressions. All are fixed, but `CREATE INDEX` still takes its own privilege, as in Neo4j. Three of 706 writes differed from Neo4j's and were not traced, and 18 more differences were not read |
+| Imports, upgrades and roll-backs under kills, rebuilds, three older releases' data | The fourth tester of operators' tools | Four kinds of CSV loaded wrongly, as in 0.3.0, and are fixed. 30 restores and imports were exact |
+| Keys of all commands, paused proxies in `SHOW`, limited users' holds, large deletes | The tester of keys | Three small finds. One is fixed, one is open, and one follows from keys being a team's |
+| Leaps of the clock, the feed under `asOf`, endpoints, hand-overs in an outage, uploads, slow HTTP | The tester of clocks' fixes | Two finds, one a regression, both fixed |
+| A statement's own labels, managers' rights, joined files, APOC | The tester of labels' fixes | Three finds. Two were regressions, and one of those lost rows. Both are fixed, and the third is open |
+| The fixes of those finds, restored constraints | The last tester | Four finds, after the server's last change. Rows that a header swallowed are fixed. The rest are open, and three of them are narrow regressions |
+| D4, E3, H1, H6, H11, benching on idle cores, the last fix of `import` | Nobody | |
 
 **Changed tests.** Testers read these, and found them as strict or stricter unless noted.
 
@@ -36,6 +43,11 @@ All testers were models, and none had written the fix that it tested. The fixes 
 - The broken rule P7j, `RivalImportTest`, `RetentionTest`, `ArchiveProgressTest` and `HiddenDataTest` had each lost a case or eased a bound.
   Those are back. `Round`, `Nemesis` and `RoundTest` are stricter than in 0.3.0.
 - In `SlowUpdateTest`, an update that had to fail must now commit, and its rivals may wait 3 s in place of 2.
+- The test of a moved update had lost its race for a unique value, and that of last labels one case and a wait. Both are back.
+- `CatalogCommitTest` no longer requires a change of users to leave its key free, which was the bug. One case of `CommandPatienceTest` now has
+  healthy probes, so it no longer covers throttled ones. One wrapped header in `SavedFilesTest` now needs `--quotes`.
+
+[The final check](030-final-check.md) has the runs on the last code.
 
 **Runs on later commits.**
 
