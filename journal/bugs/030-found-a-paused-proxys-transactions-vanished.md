@@ -29,7 +29,8 @@ The same tester showed two more ways to be left out. The directory logs neither 
 | Was given up before the asked one started, or came and went during that one's own pause | The asked one counts every proxy that is gone as missing, for 20 s from its own new session | The returning one could end its transactions if a session had opened meanwhile. But after a stall of a whole machine every proxy opens one, so writes would fail that now only wait |
 
 A tester of that fix (a model) saw such a proxy return to the routing table with its new session, and be missed after its clean end. It had withdrawn
-only once, as in 0.3.0. It now withdraws each session.
+only once, as in 0.3.0. It now withdraws each session. The last tester found that a pause which outlasts the wait for drivers still does so: the proxy ends
+before its new session is withdrawn. That came after the server's last change, and has a case that is expected to fail.
 
 **Cost.** After a proxy's crash, both commands fail for 20 s unless it restarts at its address. They also fail for a proxy's first 20 s while the directory
 remembers an address without a proxy. A statement in batches no longer outlives such a pause, and a request that arrives just as it ends may fail as

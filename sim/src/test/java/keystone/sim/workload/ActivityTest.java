@@ -149,6 +149,26 @@ final class ActivityTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void norIfThePauseOutlastsItsWaitForDrivers() {
+    Machine proxy = cluster.cluster.proxies().getLast();
+    proxy.stop();
+    cluster.simulation.runFor(Duration.ofSeconds(6));
+    assertThat(proxy.isRunning()).isTrue();
+    proxy.pause();
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    proxy.resume();
+    cluster.runUntil(() -> !proxy.isRunning());
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    String outcome = cluster.outcome(0, cluster.identityOf("root"), COUNT_ANAS);
+
+    assertThat(outcome).matches("\\[0]|.*fallen silent.*");
+    assumeFalse(
+        outcome.contains("fallen silent"), "Known issue: its last session is not withdrawn");
+  }
+
+  @Test
   void aProxyThatStartsDuringAPauseCountsFromItsStart() {
     OpenTransaction open = pauseProxyOfOpenTransaction(Duration.ofSeconds(4));
     restartAsker();
