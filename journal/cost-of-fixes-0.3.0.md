@@ -1,7 +1,12 @@
 # What the fixes of release 0.3.0's bugs cost
 
+**In all, the fixes cost about 5% of CPU for a traversal, and about 1 ms of p99 on twelve nodes.** At 2186224c, the last commit timed for release 0.3.1,
+the median of CPU was level with 74554d49's on the small shape, 4% higher on twelve nodes and 5% higher with large partitions. Each is within the old build's
+range, so the size of the cost is rough, but the new build took 5% more in the quietest pair of every shape. Over four comparisons of the small shape, its median
+was from 1% lower to 10% higher, and the old build and the new ones each held in ten runs of twelve. With large partitions, both still build indexes too slowly.
+
 The benchmark of 74554d49 drove both builds in turns, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
-No checked answer was wrong in any run. A cell has the three runs in order.
+No checked answer was wrong in any run. A cell has the three runs in order. A table that names no seed had the one in these commands.
 
 ```sh
 export KEYSTONE_JAVA_OPTIONS=-Xmx16g
@@ -107,6 +112,23 @@ The median of CPU is 4% higher, which is within the old build's range. The trave
 | The longest time without one, s | 55, 43, 21 | 37, 47, 22 |
 
 Neither build held in any run, since an index may take only 20 s. The host was busy, so only the last pair compares the builds, and it shows no cost.
+
+With later fixes, and seed 59021:
+
+| | 74554d49 | 2186224c |
+|---|---|---|
+| Held | **No**, **no**, **no** | Yes, **no**, **no** |
+| Seconds that the cores waited for their host | 250, 269, 39 | 160, 47, 45 |
+| CPU for a traversal, µs | 1,314, 722, 726 | 764, 743, 764 |
+| Traversals' median, ms | 10.7, 8.8, 8.7 | 8.7, 8.8, 8.8 |
+| Their p99, ms | **3,179**, 21.2, 18.8 | 21.9, 19.5, 20.2 |
+| Writes' p99, ms | **3,375**, 35.3, 39.2 | 37.6, 41.7, 37.6 |
+| Errors | 193, 0, 0 | 0, 0, 0 |
+| Index builds completed | 5, 6, 3 | 7, 5, 5 |
+| The longest, s | 38.8, 27.6, 62.9 | 18.9, 23.0, 37.5 |
+
+Every run that missed went over 20 s without an index. The old build's last run also ended with a move that was 29 s old, and the new build's second with
+an index unfinished after 25 s. The host was busy again, so one run that held does not show a gain.
 
 ## An earlier pair
 
