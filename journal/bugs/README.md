@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug of releases 0.2.0 to 0.3.0, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
-All finders were models. What is still open is in the [known issues](../../docs/known-issues.md).
+All finders were models. What is still open is in the [known issues](../../docs/known-issues.md), and [the final check](030-final-check.md) has the last runs.
 
 ## Lost, misplaced or repeated writes
 
@@ -347,3 +347,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A command's uploads failed too soon, or too late](030-found-uploads-had-their-own-patience.md)
 - [A repeated `CREATE CONSTRAINT` named no duplicates](030-found-a-repeat-named-no-duplicates.md)
 - [Two reproductions failed once, on a machine that was also running the test suite](030-found-two-reproductions-failed-once.md)
+- [The final check of release 0.3.1](030-final-check.md)
