@@ -33,17 +33,22 @@ final class StoredClusterMaker {
       features.write();
       StoredSearches searches = new StoredSearches(graph);
       searches.write();
+      StoredHistory history = new StoredHistory(graph);
+      history.turnFeedOn();
       for (int round = 1; round <= StoredFiles.ROUNDS_IN_SEGMENTS; round++) {
         graph.writeRound(round);
         // A backup flushes every partition.
         cluster.run("backup", "--to", folder.resolve("backups"), "--keep", 1).succeeded();
       }
       searches.indexKeys();
+      history.takeCheckpoint();
       cluster.run("backup", "--to", folder.resolve("backups"), "--keep", 1).succeeded();
       while (files(folder).stream().filter(name -> name.endsWith("/state")).count() < 3) {
         Thread.sleep(100);
       }
+      String cursor = history.cursor();
       graph.writeRound(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
+      history.assertFeedHasSample(cursor, StoredFiles.ROUNDS_IN_SEGMENTS + 1);
       graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
       List<ProcessHandle> processes = cluster.processes(_ -> true);
       TestCluster.kill(processes);
