@@ -9,7 +9,10 @@ public enum Level {
   FIRST,
 
   /** What the fixes of release 0.3.1 changed. */
-  SECOND;
+  SECOND,
+
+  /** What release 0.4.0 changed. */
+  THIRD;
 
   /** The number of this build's own level. */
   public static final int NEWEST = values().length;
