@@ -57,9 +57,7 @@ public final class ActiveLevel {
             .formatted(
                 active,
                 supported,
-                active > supported.newest()
-                    ? "Run a later release"
-                    : "Upgrade one release at a time, with 'keystone admin finalize' after each");
+                active > supported.newest() ? "Run a later release" : Levels.UPGRADE_STEP);
     stop.accept(reason);
     return reason;
   }

@@ -23,7 +23,8 @@ public final class ConnectionLevel {
   public void greeted(Levels peer) {
     if (!peer.meets(own.supported())) {
       throw new FormatException(
-          "its build supports " + peer + " of the formats, and this one " + own.supported());
+          "its build supports %s of the formats, and this one %s. %s"
+              .formatted(peer, own.supported(), Levels.UPGRADE_STEP));
     }
     floor = peer.oldest();
     ceiling = Math.min(peer.newest(), own.supported().newest());

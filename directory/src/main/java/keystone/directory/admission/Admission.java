@@ -16,6 +16,7 @@ import keystone.directory.admission.AdmissionMessages.Standing;
 import keystone.directory.state.DirectoryState;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.model.io.Levels;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -232,7 +233,8 @@ public final class Admission implements Receiver {
         stored.end(),
         adopting
             ? Assessment.of(history, Assessment.Verdict.VOUCHED, "")
-            : witnesses.assess(history));
+            : witnesses.assess(history),
+        loop.level().supported());
   }
 
   @Override
@@ -377,7 +379,14 @@ public final class Admission implements Receiver {
       log = PooledCommits.addTo(chosen, all, host::historyOf);
     }
     LOG.info("Compared logs with every member; adopting {}, from {}", log.end(), stored.end());
-    adopt(log.inTerm(Math.max(term, log.end().term() + 1)), itsHistory, Phase.ADOPTED);
+    History adopted = itsHistory;
+    Levels build = loop.level().supported();
+    if (LevelSkip.isDue(itsHistory, build, standings.values())) {
+      LOG.info("Raising the format level from {} to {}", itsHistory.level(), build.oldest());
+      log = LevelSkip.to(build.oldest(), log, host::historyOf);
+      adopted = host.historyOf(log);
+    }
+    adopt(log.inTerm(Math.max(term, log.end().term() + 1)), adopted, Phase.ADOPTED);
   }
 
   private boolean allOthersAre(Phase one, Phase another) {

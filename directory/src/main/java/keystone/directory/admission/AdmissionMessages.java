@@ -1,7 +1,10 @@
 package keystone.directory.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Levels;
 import keystone.wire.Message;
 import keystone.wire.directory.Witness;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ final class AdmissionMessages {
    *
    * @param term above any that the sender has run in. One that has adopted a log repeats that log's
    *     term, so that all start in the same one and the last does not depose the first leader
+   * @param build the levels that the sender supports. Builds of level 2 neither send nor read them
    */
   record Standing(
       long nonce,
@@ -58,7 +62,8 @@ final class AdmissionMessages {
       boolean leads,
       long term,
       LogEnd end,
-      Assessment assessment)
+      Assessment assessment,
+      @Nullable Levels build)
       implements Message {
     @Override
     public int tag() {
@@ -74,7 +79,8 @@ final class AdmissionMessages {
           in.readBoolean(),
           in.readVarLong(),
           LogEnd.read(in),
-          Assessment.read(in));
+          Assessment.read(in),
+          in.remaining() > 0 ? Levels.read(in) : null);
     }
 
     @Override
@@ -87,6 +93,7 @@ final class AdmissionMessages {
       out.writeVarLong(term);
       end.write(out);
       assessment.write(out);
+      requireNonNull(build).write(out);
     }
   }
 

@@ -28,6 +28,12 @@ public final class History {
     return state.image().level();
   }
 
+  /** This history must not be used afterwards. */
+  byte[] snapshotAfterSkip(int level, long version) {
+    state.skipTo(level, version);
+    return state.snapshot();
+  }
+
   boolean isInherited() {
     return state.isInherited();
   }

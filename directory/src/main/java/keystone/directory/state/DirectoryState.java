@@ -373,11 +373,21 @@ public final class DirectoryState {
   /** A process may have registered since the leader looked. */
   private void raiseLevel(int next) {
     if (next > level && levelSupport().stream().allMatch(process -> process.supports(next))) {
-      if (!has(Level.SECOND)) {
-        catalog.lastInheritedId = catalog.lastIndexId;
-      }
-      level = next;
+      enterLevel(next);
     }
+  }
+
+  /** Raises the level of a stopped cluster, whatever its last processes supported (V8). */
+  public void skipTo(int next, long atVersion) {
+    enterLevel(next);
+    apply(atVersion, EntryFormat.encode(next, List.of()));
+  }
+
+  private void enterLevel(int next) {
+    if (!has(Level.SECOND)) {
+      catalog.lastInheritedId = catalog.lastIndexId;
+    }
+    level = next;
   }
 
   private void change(PartitionRequest request) {

@@ -9,6 +9,11 @@ public record Levels(int oldest, int newest) {
   /** Stands for the range of a process that was logged before there were levels. */
   public static final Levels ONLY_FIRST = new Levels(Level.FIRST.number(), Level.FIRST.number());
 
+  /** What to do about a running cluster whose level is below a build's range. */
+  public static final String UPGRADE_STEP =
+      "Upgrade one release at a time, and run each one's 'keystone admin finalize'."
+          + " Or stop every process, and then start them all with the new build";
+
   public boolean contains(int level) {
     return oldest <= level && level <= newest;
   }
