@@ -240,13 +240,21 @@ public final class MemoryCluster implements ImportTarget {
             properties,
             Unique.FIRST_ENTRY_LABEL + id,
             Unique.State.READY,
-            Slices.UNTOUCHED,
+            Slices.ALL_DONE,
             Unique.NO_WORKER));
     defineNames(List.of(), List.of(), List.of());
   }
 
   synchronized void moveConstraintsTo(Unique.State state) {
-    uniques.replaceAll(unique -> unique.entering(state));
+    uniques.replaceAll(unique ->
+        unique
+            .entering(state)
+            .withSlices(state == Unique.State.READY ? Slices.ALL_DONE : Slices.UNTOUCHED));
+    defineNames(List.of(), List.of(), List.of());
+  }
+
+  synchronized void leaveConstraintsUnchecked() {
+    uniques.replaceAll(unique -> unique.withSlices(Slices.UNTOUCHED));
     defineNames(List.of(), List.of(), List.of());
   }
 

@@ -127,6 +127,23 @@ class UniqueImportTest extends ImportFixture {
     assertThat(cluster.graph()).hasSize(3);
   }
 
+  @Test
+  void itWaitsForTheCheckOfAnInheritedConstraint() throws IOException {
+    cluster.declare(ConstraintType.UNIQUE_VERTICES, "P", "n");
+    cluster.leaveConstraintsUnchecked();
+    onNote =
+        note -> {
+          if (note.contains("or checked")) {
+            cluster.moveConstraintsTo(Unique.State.READY);
+          }
+        };
+    nodes("P=" + file("people.csv", "id,n\n1,7\n2,8\n"));
+
+    load();
+
+    assertThat(cluster.catalog().uniques().getFirst().isComplete()).isTrue();
+  }
+
   private void beforeFirstFence(Runnable rival) {
     cluster.beforeFence =
         () -> {

@@ -85,16 +85,19 @@ final class Readings {
   }
 
   /**
-   * Waits until the constraints on these labels and types have the entries that a rebuild took from
-   * them (Q5). A fence would stop that work. A later rebuild gives them new ids, and so outdates
-   * the reading.
+   * Waits until the constraints on these labels and types have all their entries, after a rebuild
+   * (Q5) or an upgrade (U11). A fence would stop that work. A later rebuild gives them new ids, and
+   * so outdates the reading.
    */
   void awaitRestored(int[] carriers, int[] types) {
     awaitNone(
-        "Waiting for the constraint %s, which is being built again after a rebuild.",
+        "Waiting for the constraint %s, which is being built again or checked. `status` tells if stored data breaks it.",
         catalog ->
             Entries.covering(catalog.enforcedUniques(), carriers, types, catalog)
-                .filter(constraint -> constraint.isRestoring() && constraint.type().hasEntries())
+                .filter(constraint ->
+                    constraint.hasHeld()
+                        && constraint.type().hasEntries()
+                        && !constraint.isComplete())
                 .findFirst());
   }
 

@@ -53,7 +53,9 @@ public final class Editions {
             .map(index -> index.ready() ? index : index.withProgress(0))
             .toList();
     List<Unique> uniques =
-        catalog.uniques().stream().map(unique -> unique.entering(unique.state())).toList();
+        catalog.uniques().stream()
+            .map(unique -> unique.isComplete() ? unique : unique.entering(unique.state()))
+            .toList();
     // A change moves a type to the end of the list.
     List<TimeProperty> times =
         catalog.timeProperties().stream()

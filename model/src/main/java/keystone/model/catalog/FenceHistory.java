@@ -82,7 +82,7 @@ public record FenceHistory(List<Rise> rises) {
   }
 
   /** If so, no rise since this fence version has concerned every write. */
-  boolean reachesBackTo(long fenceVersion) {
+  private boolean reachesBackTo(long fenceVersion) {
     return !rises.isEmpty() && rises.getFirst().fromVersion <= fenceVersion;
   }
 

@@ -44,9 +44,7 @@ public record Unique(
     /** As BUILDING, for a transaction that has yet to commit. Users do not see it (U8). */
     TENTATIVE,
     /** As BUILDING, for one that held until a rebuild. No write may take a value meanwhile (Q5). */
-    RESTORING,
-    /** As READY, at a checkpoint whose entries may not fit its rows (K5). It is never stored. */
-    DOUBTED
+    RESTORING
   }
 
   /** One that makes vertices unique. */
@@ -80,9 +78,14 @@ public record Unique(
     return (type.onEdges() ? catalog.types() : catalog.labels()).name(label);
   }
 
+  /** Whether each element that it binds is known to own its entry. Nothing else says so (U3). */
+  public boolean isComplete() {
+    return isReady() && percent() == 100;
+  }
+
   /** Whether it has entries that a read may go by. */
   public boolean findsElements() {
-    return type.hasEntries() && state != State.DOUBTED;
+    return type.hasEntries() && isComplete();
   }
 
   /** Whether those name vertices. */
@@ -112,7 +115,7 @@ public record Unique(
   }
 
   public boolean isReady() {
-    return state == State.READY || state == State.DOUBTED;
+    return state == State.READY;
   }
 
   /** Whether it has been ready, so that users rely on it even if it is being built again. */
@@ -122,7 +125,7 @@ public record Unique(
 
   /** Whether an earlier release built it, and no check has yet found it whole (U11). */
   public boolean needsCheck() {
-    return isReady() && percent() < 100;
+    return isReady() && !isComplete();
   }
 
   public boolean isDropped() {

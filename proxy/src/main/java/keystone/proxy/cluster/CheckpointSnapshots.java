@@ -10,7 +10,6 @@ import keystone.directory.client.ReadVersion;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.DoubtedEntries;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.Checkpoint;
@@ -48,7 +47,6 @@ public final class CheckpointSnapshots {
       catalogs.put(checkpoint.version(), catalog);
     }
     ClusterImage today = directory.latestImage();
-    catalog = DoubtedEntries.forReading(catalog, today.catalog());
     ReadVersion version =
         new ReadVersion(
             checkpoint.version(),

@@ -40,14 +40,12 @@ public final class EdgesByEntry implements Read {
     this.givesStarts = givesStarts;
   }
 
-  /** A ready constraint on a type whose properties all pass a test, or null. */
+  /** A constraint whose entries find a type's edges, and whose properties pass a test, or null. */
   public static @Nullable Unique constraintOn(int type, IntPredicate listed, Catalog catalog) {
     return UniqueCover.ofType(type, catalog).stream()
         .map(UniqueCover::unique)
-        .filter(unique ->
-            unique.isReady()
-                && unique.findsElements()
-                && unique.properties().stream().allMatch(listed::test))
+        .filter(
+            unique -> unique.findsElements() && unique.properties().stream().allMatch(listed::test))
         .findFirst()
         .orElse(null);
   }

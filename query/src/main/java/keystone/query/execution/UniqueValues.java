@@ -155,6 +155,10 @@ public final class UniqueValues {
     if (!execution.graph().mayRunMoreStatements()) {
       execution.graph().writes().requireNoBreach();
     }
+    Claim held = UnlistedHolders.firstRefused(taken, released, execution);
+    if (held != null) {
+      throw execution.graph().refusalBy(held.unique(), duplicate(held));
+    }
     EntryTable entries = new EntryTable(execution::openUnfiltered, execution.graph().writes());
     inBatches(released, entries::release);
     inBatches(

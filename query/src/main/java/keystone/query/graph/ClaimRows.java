@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
@@ -36,8 +37,26 @@ public final class ClaimRows {
 
   /** A scan for all that may have a claim, or break the constraint by themselves. */
   public ReadSpec scan() {
+    return scan(List.of());
+  }
+
+  /** A narrower scan, which still finds all that have the values of one of these claims. */
+  public ReadSpec scanForRivalsOf(List<EntryTable.Claim> claims) {
+    List<Integer> properties = cover.unique().properties();
+    return scan(
+        IntStream.range(0, properties.size())
+            .filter(at -> properties.get(at) != cover.key())
+            .mapToObj(at ->
+                new Filter(
+                    properties.get(at),
+                    Comparison.IN,
+                    claims.stream().map(claim -> claim.values().get(at)).toList()))
+            .toList());
+  }
+
+  private ReadSpec scan(List<Filter> further) {
     boolean own = cover.carrier() == cover.unique().label();
-    List<Filter> filters = new ArrayList<>();
+    List<Filter> filters = new ArrayList<>(further);
     for (int property : inputs) {
       if (property == cover.mark() ? !own : property != cover.key() && !type.requiresValues()) {
         filters.add(new Filter(property, Comparison.IS_NOT_NULL, null));

@@ -73,7 +73,7 @@ public final class EntryTable {
   /** An element, and the entry that its values give it. */
   public record Claim(Unique unique, VertexId entry, Owner owner, List<@Nullable Object> values) {
     /** Its own entry, and those that it rules out because their values are equal. */
-    List<VertexId> equalEntries() {
+    public List<VertexId> equalEntries() {
       return values.stream().anyMatch(ByteLists::isListOrBytes)
           ? UniqueEntries.ofAllEqual(unique, values)
           : List.of(entry);
@@ -144,15 +144,16 @@ public final class EntryTable {
   }
 
   /**
-   * Gives up claims that their vertices have had until now. While a constraint is not ready, such
-   * an entry may be absent, or a duplicate's. It is written all the same, so that a build which is
-   * about to add it conflicts (U2).
+   * Gives up claims that their vertices have had until now. While a constraint is not complete,
+   * such an entry may be absent, or a duplicate's. It is written all the same, so that a build
+   * which is about to add it conflicts (U2).
    */
   public void release(List<Claim> claims) {
     Map<VertexId, Owner> owners =
-        ownersOf(claims.stream().filter(claim -> !isCertain(claim)).map(Claim::entry).toList());
+        ownersOf(
+            claims.stream().filter(claim -> !claim.unique.isComplete()).map(Claim::entry).toList());
     for (Claim claim : claims) {
-      if (isCertain(claim)) {
+      if (claim.unique.isComplete()) {
         writes.deleteVertex(claim.entry);
         continue;
       }
@@ -163,11 +164,6 @@ public final class EntryTable {
         owners.remove(claim.entry);
       }
     }
-  }
-
-  /** An earlier release may have let in duplicates, of which only one owns the entry (U11). */
-  private static boolean isCertain(Claim claim) {
-    return claim.unique.isReady() && !claim.unique.needsCheck();
   }
 
   /** Adds entries, unless one of them exists or is claimed twice. Then it returns such a claim. */

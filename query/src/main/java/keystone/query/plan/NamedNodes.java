@@ -58,9 +58,8 @@ record NamedNodes(Builder builder, PathPattern pattern, List<Expression> terms) 
   }
 
   private boolean isNamedBy(Unique unique, Set<String> equated) {
-    return !unique.isDropped()
-        && unique.properties().stream()
-            .map(builder.context.catalog.properties()::name)
-            .allMatch(equated::contains);
+    return unique.properties().stream()
+        .map(builder.context.catalog.properties()::name)
+        .allMatch(equated::contains);
   }
 }

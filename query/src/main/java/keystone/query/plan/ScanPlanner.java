@@ -249,7 +249,7 @@ final class ScanPlanner {
           + 16 * (int) further
           + meritOfTests(tests.filter(test -> !LabelMarks.isMark(test.key())), Set.of());
     }
-    if (!onEdges && UniqueSeek.find(variable, context, predicates, Unique::isReady) != null) {
+    if (!onEdges && UniqueSeek.find(variable, context, predicates) != null) {
       return MERIT_OF_A_LOOKUP;
     }
     return ofName

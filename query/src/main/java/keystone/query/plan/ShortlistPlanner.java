@@ -17,7 +17,6 @@ import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.catalog.Index;
-import keystone.model.catalog.Unique;
 import keystone.query.read.PushedFilter;
 import keystone.query.read.Shortlist;
 import keystone.query.relational.DistinctStep;
@@ -166,7 +165,7 @@ final class ShortlistPlanner {
                 test.isExact() && !predicates.isStored(predicates.labelOf(node), test.key()))
         || predicates.idsOf(node, ScalarFunction.ELEMENT_ID) != null
         || predicates.idsOf(node, ScalarFunction.ID) != null
-        || UniqueSeek.find(node, context, predicates, Unique::isReady) != null;
+        || UniqueSeek.find(node, context, predicates) != null;
   }
 
   private boolean isIndexed(Link link) {

@@ -10,7 +10,6 @@ import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
-import keystone.model.catalog.Unique;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ByteLists;
@@ -97,7 +96,7 @@ final class StartPlanner {
     // A seek has the order of a scan of one label.
     boolean maySeek =
         !order.isPlain() || (numbers == null && predicates.labelOf(node) != ReadSpec.ANY_LABEL);
-    UniqueSeek seek = maySeek ? UniqueSeek.find(node, context, predicates, Unique::isReady) : null;
+    UniqueSeek seek = maySeek ? UniqueSeek.find(node, context, predicates) : null;
     if (candidates != null
         || keys != null
         || elementIds != null

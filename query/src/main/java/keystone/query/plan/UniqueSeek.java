@@ -2,7 +2,6 @@ package keystone.query.plan;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.model.catalog.Unique;
@@ -19,12 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param tests one for each of the constraint's properties. At most one is an IN
  */
 record UniqueSeek(String node, Unique unique, List<Predicates.Test> tests) {
-  /** Null if none of these constraints has all its properties tested. */
-  static @Nullable UniqueSeek find(
-      String node, PlanContext context, Predicates predicates, Predicate<Unique> which) {
+  /** Null if no constraint with complete entries has all its properties tested. */
+  static @Nullable UniqueSeek find(String node, PlanContext context, Predicates predicates) {
     for (Unique unique : context.catalog.uniques()) {
-      if (!which.test(unique)
-          || !context.uses(Optimisation.KEY_LOOKUPS)
+      if (!context.uses(Optimisation.KEY_LOOKUPS)
           || !unique.findsVertices()
           || !predicates.mustHave(node, context.catalog.labels().name(unique.label()))) {
         continue;
