@@ -101,6 +101,18 @@ public enum Action {
     return this == READ || this == MATCH || this == MERGE || this == SET_PROPERTY;
   }
 
+  /** Whether it is what some command that changes the cluster takes. No group of actions is. */
+  public boolean changesCluster() {
+    return switch (this) {
+      case CREATE_INDEX, DROP_INDEX, CREATE_CONSTRAINT, DROP_CONSTRAINT, TERMINATE_TRANSACTION ->
+          true;
+      case CREATE_USER, DROP_USER, RENAME_USER, SET_PASSWORD, SET_USER_STATUS -> true;
+      case CREATE_ROLE, DROP_ROLE, RENAME_ROLE, ASSIGN_ROLE, REMOVE_ROLE -> true;
+      case ASSIGN_PRIVILEGE, REMOVE_PRIVILEGE -> true;
+      default -> false;
+    };
+  }
+
   /** Whether everyone has it, unless it is denied. */
   public boolean needsNoGrant() {
     return this == ACCESS

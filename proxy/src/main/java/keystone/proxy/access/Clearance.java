@@ -15,7 +15,6 @@ import keystone.model.PropertyMap;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.read.ReadInput;
@@ -41,6 +40,7 @@ public final class Clearance {
   private static final class Standing {
     Principal principal = Principal.UNLIMITED;
     int changes;
+    int namesFound = Integer.MAX_VALUE;
 
     /** Of the statements that were answered and the batches that ended. No replay undoes those. */
     final Reliance settled = new Reliance();
@@ -98,6 +98,16 @@ public final class Clearance {
     unsettled.read.add(Target.RELATIONSHIP, ReadSpec.ANY_LABEL);
     settle();
     return new Clearance(standing);
+  }
+
+  /** Has every batch of a statement go by the names that the statement found. */
+  public void shareNamesFound(int names) {
+    standing.namesFound = names;
+  }
+
+  /** Takes those that a statement or a batch has found itself. */
+  public int namesFound(int names) {
+    return Math.min(names, standing.namesFound);
   }
 
   Principal principal() {
@@ -209,15 +219,14 @@ public final class Clearance {
     return principal().readsAll ? Visibility.ALL : principal().graph(catalog);
   }
 
-  /** Whether a rival could change what the user may see or write of a vertex, by relabelling it. */
-  public boolean testsLabelWithoutKey(Catalog catalog) {
-    Principal user = principal();
-    return (!user.readsAll && anyLacksKey(user.labelsDecidingReads, catalog))
-        || (!user.writesAll && anyLacksKey(user.labelsDecidingWrites, catalog));
+  /** For a statement that began when there were so many names of properties. */
+  public Visibility visibility(Catalog catalog, int namesFound) {
+    return principal().readsAll ? Visibility.ALL : principal().graph(catalog).asFound(namesFound);
   }
 
-  private static boolean anyLacksKey(Set<String> labels, Catalog catalog) {
-    return !labels.stream().allMatch(label -> LabelMarks.hasKey(label, catalog));
+  /** Whether a rival could change what the user may see or write of a vertex, by relabelling it. */
+  public boolean testsLabelWithoutKey(Catalog catalog) {
+    return principal().testsLabelWithoutKey(catalog);
   }
 
   /** Starts a read of the part of a graph that the user may see. */
@@ -227,7 +236,8 @@ public final class Clearance {
     Read visible =
         principal().readsAll
             ? graph.storage().open(spec, input, guess)
-            : new ReadFilter(principal().graph(graph.catalog()), graph).open(spec, input, guess);
+            : new ReadFilter(principal().graph(graph.catalog()).asFound(graph.namesFound()), graph)
+                .open(spec, input, guess);
     return audited == null ? visible : scope.withEnds(spec, input, visible);
   }
 

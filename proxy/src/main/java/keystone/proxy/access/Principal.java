@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import org.jspecify.annotations.Nullable;
 
 /** A user's rights, with what every statement asks of them worked out once. For one loop. */
@@ -18,7 +19,11 @@ final class Principal {
   final boolean writesSome;
   final boolean managesSome;
   final Set<String> labelsDecidingWrites;
-  final Set<String> labelsDecidingReads;
+  private final Set<String> labelsDecidingReads;
+
+  /** Those that can change what it sees or may write. None if it may do everything. */
+  private final List<String> testedLabels;
+
   private @Nullable VisibleGraph graph;
 
   Principal(Rights rights) {
@@ -32,12 +37,27 @@ final class Principal {
         Stream.concat(rights.granted().stream(), rights.limited().stream())
             .anyMatch(grant -> Rights.WRITES.stream().anyMatch(grant.action()::includes));
     managesSome = rights.allowsSomeCommand();
+    testedLabels =
+        Stream.concat(
+                labelsDecidingReads.stream().filter(_ -> !readsAll),
+                labelsDecidingWrites.stream().filter(_ -> !writesAll))
+            .distinct()
+            .toList();
+  }
+
+  boolean testsLabelWithoutKey(Catalog catalog) {
+    for (int i = 0; i < testedLabels.size(); i++) {
+      if (!LabelMarks.hasKey(testedLabels.get(i), catalog)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Only for one that does not read all. */
   VisibleGraph graph(Catalog catalog) {
     if (graph == null || !graph.suits(catalog)) {
-      graph = new VisibleGraph(rights, catalog);
+      graph = new VisibleGraph(rights, labelsDecidingReads, catalog);
     }
     return graph;
   }

@@ -23,6 +23,7 @@ import keystone.model.read.Rows;
 import keystone.proxy.records.FetchedRows;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
+import keystone.query.graph.OwnSight;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -106,16 +107,18 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
     if (!dropsRows && readsOnlyWhatShows(spec, own)) {
       return raw.storage().open(spec, input, guess);
     }
-    if (own.hidesAll()
+    OwnSight.Values values = raw.writes().ownValuesIn(spec, input.vertices());
+    Shown shown = values.isEmpty() ? own : own.withOwnValues();
+    if (shown.hidesAll()
         || near.hidesAll()
         || far.hidesAll()
-        || VisibleRows.neededBy(spec).anyMatch(own::never)) {
+        || VisibleRows.neededBy(spec).anyMatch(shown::never)) {
       return Read.of(null);
     }
-    ReadSpec blind = withoutHidden(spec, own);
-    return !dropsRows && readsOnlyWhatShows(blind, own)
+    ReadSpec blind = withoutHidden(spec, shown);
+    return !dropsRows && readsOnlyWhatShows(blind, shown)
         ? raw.storage().open(blind, input, guess)
-        : new VisibleRows(this, blind, input, own, near, far);
+        : new VisibleRows(this, blind, input, values, shown, near, far);
   }
 
   private static boolean readsOnlyWhatShows(ReadSpec spec, Shown own) {
@@ -223,7 +226,20 @@ record ReadFilter(VisibleGraph graph, RawGraph raw) {
 
   /** What shows of one of these vertices, which has these marks now. Null if it is hidden. */
   @Nullable ReadableProperties ofVertex(VertexColumn vertices, int row, PropertyMap marks) {
-    return graph.ofVertex(vertices.label(row), raw.ownSight().in(vertices, row, marks));
+    OwnSight sight = raw.writes().ownSight();
+    int label = vertices.label(row);
+    ReadableProperties readable = graph.ofVertex(label, sight.in(vertices, row, marks));
+    if (readable == null || readable.key() || !graph.showsKey(label)) {
+      return readable;
+    }
+    // The statement still sees the label's keys, as it did when it began, but may not see this one.
+    if (!sight.isNew(vertices.get(row))) {
+      throw Rights.forbidden(
+          "read the keys of "
+              + Element.vertex(raw.catalog().labels().name(label))
+              + " any longer, since one of them has gained a label that hides its key");
+    }
+    return new ReadableProperties(readable.others(), readable.exceptions(), true);
   }
 
   private Set<VertexId> decidedByMarks(VertexColumn vertices) {

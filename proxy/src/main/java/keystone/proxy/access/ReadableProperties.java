@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param key whether it may read the vertex's key
  */
 record ReadableProperties(boolean others, BitSet exceptions, boolean key) implements IntPredicate {
-  static final ReadableProperties ALL = new ReadableProperties(true, new BitSet(), true);
+  static final ReadableProperties ALL = all(true);
+
+  static ReadableProperties all(boolean key) {
+    return new ReadableProperties(true, new BitSet(), key);
+  }
 
   @Override
   public boolean test(int property) {

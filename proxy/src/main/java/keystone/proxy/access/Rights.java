@@ -58,27 +58,6 @@ record Rights(
       List.of(
           Action.CREATE, Action.SET_PROPERTY, Action.DELETE, Action.SET_LABEL, Action.REMOVE_LABEL);
 
-  /** Each lets a user run some command that changes the cluster. */
-  private static final List<Action> COMMANDS =
-      List.of(
-          Action.CREATE_INDEX,
-          Action.DROP_INDEX,
-          Action.CREATE_CONSTRAINT,
-          Action.DROP_CONSTRAINT,
-          Action.TERMINATE_TRANSACTION,
-          Action.CREATE_USER,
-          Action.DROP_USER,
-          Action.RENAME_USER,
-          Action.SET_PASSWORD,
-          Action.SET_USER_STATUS,
-          Action.CREATE_ROLE,
-          Action.DROP_ROLE,
-          Action.RENAME_ROLE,
-          Action.ASSIGN_ROLE,
-          Action.REMOVE_ROLE,
-          Action.ASSIGN_PRIVILEGE,
-          Action.REMOVE_PRIVILEGE);
-
   static Rights of(User user, AccessPolicy policy) {
     return user.mustChangePassword()
         ? new Rights(
@@ -138,7 +117,9 @@ record Rights(
 
   boolean allowsSomeCommand() {
     return names(Target.USER)
-        .anyMatch(user -> COMMANDS.stream().anyMatch(action -> allowsOnUser(action, user)));
+        .anyMatch(user ->
+            Stream.of(Action.values())
+                .anyMatch(action -> action.changesCluster() && allowsOnUser(action, user)));
   }
 
   boolean allowsOnUser(Action action, String user) {

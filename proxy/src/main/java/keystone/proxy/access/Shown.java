@@ -2,6 +2,7 @@ package keystone.proxy.access;
 
 import java.util.List;
 import java.util.stream.Stream;
+import keystone.model.read.Filter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,15 @@ record Shown(List<ReadableProperties> cases, boolean hidesSome, boolean byMarks)
         Stream.concat(cases.stream(), other.cases.stream()).distinct().toList(),
         hidesSome || other.hidesSome,
         byMarks || other.byMarks);
+  }
+
+  /** For the same elements, if any property but the key may show on some of them. */
+  Shown withOwnValues() {
+    if (cases.isEmpty()) {
+      return this;
+    }
+    ReadableProperties all = ReadableProperties.all(!never(Filter.KEY));
+    return new Shown(Stream.concat(cases.stream(), Stream.of(all)).toList(), hidesSome, byMarks);
   }
 
   boolean hidesAll() {

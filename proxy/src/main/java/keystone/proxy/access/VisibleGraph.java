@@ -28,10 +28,16 @@ import keystone.model.value.ElementIds;
 import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
-/** A user's rights to read, worked out for the tokens of a catalog. Immutable. */
+/** A user's rights to read, worked out for the tokens of a catalog. For one loop. */
 final class VisibleGraph implements Visibility {
   private final Rights rights;
   private final Catalog catalog;
+  private final Set<String> decidingLabels;
+
+  /** Only marks with lower tokens hide a label's key on all its vertices. */
+  private final int namesFound;
+
+  private @Nullable VisibleGraph lastAsFound;
 
   private final BitSet internalProperties = new BitSet();
   private final BitSet keysHiddenByMarks = new BitSet();
@@ -43,7 +49,14 @@ final class VisibleGraph implements Visibility {
   private final Int2ObjectMap<Shown> types = new Int2ObjectOpenHashMap<>();
   private final Map<Element, Shown> marked = new ConcurrentHashMap<>();
 
-  VisibleGraph(Rights rights, Catalog catalog) {
+  /** Takes the labels that, as second ones, can change what these rights let a user read. */
+  VisibleGraph(Rights rights, Set<String> decidingLabels, Catalog catalog) {
+    this(rights, decidingLabels, catalog, Integer.MAX_VALUE);
+  }
+
+  private VisibleGraph(Rights rights, Set<String> decidingLabels, Catalog catalog, int namesFound) {
+    this.decidingLabels = decidingLabels;
+    this.namesFound = namesFound;
     this.rights = rights;
     this.catalog = catalog;
 
@@ -51,7 +64,7 @@ final class VisibleGraph implements Visibility {
     IntStream.range(0, names.size())
         .filter(at -> LabelMarks.isHidden(names.get(at)))
         .forEach(internalProperties::set);
-    Set<String> deciding = rights.decidingLabels(Rights.READS);
+
     List<LabelMarks.Mark> marks = LabelMarks.all(catalog.labels(), catalog.properties());
     shownAsSecond =
         marks.stream()
@@ -64,7 +77,7 @@ final class VisibleGraph implements Visibility {
                     null))
             .map(LabelMarks.Mark::label)
             .collect(Collectors.toSet());
-    decidingMarks = marks.stream().filter(mark -> deciding.contains(mark.label())).toList();
+    decidingMarks = marks.stream().filter(mark -> decidingLabels.contains(mark.label())).toList();
     markTokens = decidingMarks.stream().mapToInt(LabelMarks.Mark::property).toArray();
     IntStream special =
         Stream.of(
@@ -94,6 +107,17 @@ final class VisibleGraph implements Visibility {
         && other.types().names().size() == catalog.types().names().size()
         && other.properties().names().size() == catalog.properties().names().size()
         && other.fenceVersion() == catalog.fenceVersion();
+  }
+
+  /** For a statement that began when there were so many names. It keeps the keys that it saw. */
+  VisibleGraph asFound(int names) {
+    if (markTokens.length == 0 || markTokens[markTokens.length - 1] < names) {
+      return this;
+    }
+    if (lastAsFound == null || lastAsFound.namesFound != names) {
+      lastAsFound = new VisibleGraph(rights, decidingLabels, catalog, names);
+    }
+    return lastAsFound;
   }
 
   Shown label(int label) {
@@ -208,7 +232,9 @@ final class VisibleGraph implements Visibility {
       for (LabelMarks.Mark mark : decidingMarks) {
         vertex = row.get(mark.property()) == null ? vertex : vertex.marked(mark.label());
       }
-      shown = marked.computeIfAbsent(vertex, each -> workOut(each, showsKey(label)));
+      shown =
+          marked.computeIfAbsent(
+              vertex, each -> workOut(each, showsKey(label) && !hidesKey(label, each)));
     }
     return shown.cases().isEmpty() ? null : shown.cases().getFirst();
   }
@@ -238,25 +264,31 @@ final class VisibleGraph implements Visibility {
    * none.
    */
   private Shown workOutLabel(int label) {
-    List<Element> variants =
-        Element.vertex(catalog.labels().name(label))
-            .variants(
-                decidingMarks.stream()
-                    .filter(mark -> mark.carrier() == label)
-                    .map(LabelMarks.Mark::label)
-                    .toList());
-    int key = catalog.keyProperty(label);
-    Predicate<Element> hidesKey =
-        vertex ->
-            key != Catalog.UNKNOWN
-                && rights.allows(Action.TRAVERSE, vertex, null)
-                && !rights.allows(Action.READ, vertex, catalog.properties().name(key));
-    boolean showsKey = variants.stream().noneMatch(hidesKey);
+    List<Element> variants = variantsOf(label, Integer.MAX_VALUE);
+    Predicate<Element> hidesKey = vertex -> hidesKey(label, vertex);
+    boolean showsKey = variantsOf(label, namesFound).stream().noneMatch(hidesKey);
     keysHiddenByMarks.set(label, !showsKey && !hidesKey.test(variants.getFirst()));
     Shown all =
         variants.stream().map(vertex -> workOut(vertex, showsKey)).reduce(Shown.EMPTY, Shown::or);
-    return new Shown(
-        all.cases(), all.hidesSome(), all.cases().size() + (all.hidesSome() ? 1 : 0) > 1);
+    // A newer mark hides the key, so every read must look out for a vertex that has it.
+    boolean hidesSome = all.hidesSome() || (showsKey && variants.stream().anyMatch(hidesKey));
+    return new Shown(all.cases(), hidesSome, all.cases().size() + (hidesSome ? 1 : 0) > 1);
+  }
+
+  private List<Element> variantsOf(int label, int names) {
+    return Element.vertex(catalog.labels().name(label))
+        .variants(
+            decidingMarks.stream()
+                .filter(mark -> mark.carrier() == label && mark.property() < names)
+                .map(LabelMarks.Mark::label)
+                .toList());
+  }
+
+  private boolean hidesKey(int label, Element vertex) {
+    int key = catalog.keyProperty(label);
+    return key != Catalog.UNKNOWN
+        && rights.allows(Action.TRAVERSE, vertex, null)
+        && !rights.allows(Action.READ, vertex, catalog.properties().name(key));
   }
 
   private Shown workOut(Element element, boolean showsKey) {

@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.PropertyMap;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Filter;
@@ -16,6 +17,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.query.graph.Guess;
+import keystone.query.graph.OwnSight;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +37,25 @@ final class VisibleRows implements Read {
   /** Those that an element passes where its property is hidden, which storage does not know. */
   private final List<Filter> kept = new ArrayList<>(0);
 
-  /** How many of the statement's settings the read has taken along. */
-  private final long settings;
+  private final OwnSight.Values values;
 
   private final Read read;
 
-  VisibleRows(ReadFilter filter, ReadSpec spec, ReadInput input, Shown own, Shown near, Shown far) {
+  VisibleRows(
+      ReadFilter filter,
+      ReadSpec spec,
+      ReadInput input,
+      OwnSight.Values values,
+      Shown own,
+      Shown near,
+      Shown far) {
     this.filter = filter;
     this.spec = spec;
     this.inputs = input.vertices();
     this.own = own;
     this.near = near;
     this.far = far;
-    settings = filter.raw().ownSight().settings();
+    this.values = values;
     needed = neededBy(spec).filter(property -> !own.always(property)).toArray();
     Projection wanted = spec.projection();
     IntArrayList columns = new IntArrayList(wanted.properties());
@@ -61,8 +69,10 @@ final class VisibleRows implements Read {
       columns.addElements(columns.size(), filter.graph().marks());
     }
     boolean vertices = wanted.vertices() || far.hidesSome() || spec instanceof ReadSpec.Scan;
+    boolean ofEdges = spec instanceof ReadSpec.Expand || spec instanceof ReadSpec.EdgeScan;
+    boolean edgeIds = wanted.edgeIds() || (ofEdges && !values.isEmpty());
     Projection asked =
-        new Projection(vertices, wanted.edgeIds(), columns.toIntArray(), wanted.wholeRows(), false);
+        new Projection(vertices, edgeIds, columns.toIntArray(), wanted.wholeRows(), false);
     read =
         filter
             .raw()
@@ -136,16 +146,25 @@ final class VisibleRows implements Read {
     return switch (spec) {
       case ReadSpec.Fetch _ -> ofVertex(inputs, all.input(group), marks);
       case ReadSpec.Scan _ -> ofVertex(all.vertices(), row, marks);
-      case ReadSpec.Expand _ -> filter.graph().type(all.type(group)).cases().getFirst();
-      case ReadSpec.EdgeScan _ -> own.cases().getFirst();
+      case ReadSpec.Expand _ -> ofEdge(filter.graph().type(all.type(group)), all, row);
+      case ReadSpec.EdgeScan _ -> ofEdge(own, all, row);
     };
   }
 
   private @Nullable ReadableProperties ofVertex(VertexColumn vertices, int at, PropertyMap marks) {
     ReadableProperties readable = filter.ofVertex(vertices, at, marks);
-    return readable == null
-        ? null
-        : readable.with(filter.raw().ownSight().setIn(vertices, at, settings));
+    if (readable == null || values.isEmpty()) {
+      return readable;
+    }
+    VertexId vertex = vertices.get(at);
+    return values.created().contains(vertex)
+        ? ReadableProperties.all(readable.key())
+        : readable.with(values.of(vertex));
+  }
+
+  private ReadableProperties ofEdge(Shown type, Rows all, int row) {
+    ReadableProperties readable = type.cases().getFirst();
+    return values.isEmpty() ? readable : readable.with(values.of(all.edgeIds().getLong(row)));
   }
 
   private boolean passes(Rows all, int group, int row, ReadableProperties readable) {

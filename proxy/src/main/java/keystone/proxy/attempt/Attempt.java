@@ -61,6 +61,7 @@ public final class Attempt implements Graph {
   private final WriteSet writes = new WriteSet();
 
   private long statementMillis;
+  private int namesFound = Integer.MAX_VALUE;
   private boolean hasRead;
   private boolean isKeyed;
   private boolean isRunning;
@@ -127,6 +128,11 @@ public final class Attempt implements Graph {
     caller.reviewRights();
     rights.admit(statement);
     memory.chargePlan(statement);
+    int names = inputs.namesFound(judgedCatalog().properties().names().size());
+    if (mode instanceof AttemptMode.Batched) {
+      rights.shareNamesFound(names);
+    }
+    namesFound = rights.namesFound(names);
     isRunning = true;
     Summary summary = statement.run(this, parameters, sink);
     isRunning = false;
@@ -296,7 +302,7 @@ public final class Attempt implements Graph {
 
   private RawGraph raw() {
     return new RawGraph(
-        judgedCatalog(), this::openStored, writes.ownSight(), present, this::checkpoint);
+        judgedCatalog(), this::openStored, namesFound, writes, present, this::checkpoint);
   }
 
   @Override
@@ -331,7 +337,7 @@ public final class Attempt implements Graph {
 
   @Override
   public Visibility visibility() {
-    return rights.visibility(judgedCatalog());
+    return rights.visibility(judgedCatalog(), namesFound);
   }
 
   @Override
@@ -399,6 +405,7 @@ public final class Attempt implements Graph {
     requireUpToDate();
     writeGuard().naming(names);
     CatalogLimits.check(names, services.directory().latestCatalog());
+    inputs.noteNewNames();
     services.directory().call(names, lifeline).orThrow();
     Catalog latest = services.directory().latestCatalog();
     caller.reviewRights();

@@ -39,6 +39,8 @@ public final class Inputs {
     private final long roomBytes;
     private @Nullable KeptAnswers answers;
     private boolean hasEnded;
+    private boolean hasMadeNames;
+    private int namesFound;
 
     private Draws(long roomBytes) {
       this.roomBytes = roomBytes;
@@ -81,6 +83,22 @@ public final class Inputs {
     if (draws.answers != null) {
       draws.answers.rewind();
     }
+  }
+
+  /**
+   * How many names of properties the running statement found, given how many there are as it
+   * begins. The names that a statement or its successors make outlive an attempt, and must not
+   * change what it sees in the next.
+   */
+  int namesFound(int names) {
+    if (!draws.hasEnded && !draws.hasMadeNames) {
+      draws.namesFound = names;
+    }
+    return draws.namesFound;
+  }
+
+  void noteNewNames() {
+    draws.hasMadeNames = true;
   }
 
   public long startMillis() {

@@ -61,6 +61,7 @@ public final class Mutations {
     this.guard = execution.graph().writeGuard();
     this.unique = new UniqueValues(execution);
     this.expired = new ExpiredWrites(execution);
+    writes.beginStatement(entities::isNew);
   }
 
   public UniqueValues uniqueValues() {
@@ -180,6 +181,7 @@ public final class Mutations {
     guard.creating(edge);
     unique.creating(edge);
     writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), edge.properties());
+    noteValues(edge, edge.properties());
     expired.note(edge, edge.properties());
     noteIfKeyless(edge.start(), edge);
     noteIfKeyless(edge.end(), edge);
@@ -222,7 +224,7 @@ public final class Mutations {
     Visibility visibility = execution.graph().visibility();
     for (int i = 0; visibility.hidesAnything() && i < stored.size(); i++) {
       if (visibility.mayHide(vertex.label(), stored.keyAt(i)) && !entities.isNew(vertex)) {
-        writes.noteSetting(vertex, stored.keyAt(i));
+        writes.noteValue(vertex, stored.keyAt(i));
       }
     }
     entities.patched(vertex, stored);
@@ -243,6 +245,7 @@ public final class Mutations {
     unique.patching(edge, changes);
     PropertyMap after = before.patched(changes);
     writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after.unredacted());
+    noteValues(edge, changes);
     entities.changed(edge, after);
     expired.note(edge, before, after);
     count(Counter.PROPERTIES_SET, changes.size());
@@ -332,7 +335,7 @@ public final class Mutations {
     }
     count(Counter.RELATIONSHIPS_EXPIRED, expired.judge());
     unique.settle();
-    writes.ownSight().clear();
+    writes.endStatement();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (Counter counter : COUNTERS) {
       if (counts[counter.ordinal()] != 0) {
@@ -358,6 +361,15 @@ public final class Mutations {
       execution.graph().createStampToken();
     }
     return entities.markDeleted(vertex);
+  }
+
+  private void noteValues(EdgeValue edge, PropertyMap values) {
+    Visibility visibility = execution.graph().visibility();
+    for (int i = 0; visibility.hidesAnything() && i < values.size(); i++) {
+      if (!visibility.showsEdges(edge.type(), values.keyAt(i))) {
+        writes.noteValue(edge.id(), values.keyAt(i));
+      }
+    }
   }
 
   private void noteIfKeyless(VertexId end, EdgeValue edge) {

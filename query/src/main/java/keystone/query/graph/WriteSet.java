@@ -1,5 +1,7 @@
 package keystone.query.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import keystone.model.Direction;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
@@ -33,7 +36,7 @@ public final class WriteSet {
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();
-  private final OwnSight ownSight = new OwnSight();
+  private @Nullable OwnSight ownSight;
   // By edge type. Only a MERGE that has matched an expiring edge adds any.
   private final Map<Integer, Set<VertexId>> namesForRenewals = new HashMap<>(0);
   private final BitSet renewedTypes = new BitSet(0);
@@ -190,20 +193,36 @@ public final class WriteSet {
     of(vertex, patch).patch(patch);
   }
 
-  /** Records that the running statement changes these marks, which may decide what it sees. */
-  public void noteRelabelling(VertexId vertex, PropertyMap patch) {
-    ownSight.noteRelabelling(vertex, patch);
-    sizeBytes += OwnSight.ENTRY_BYTES;
+  /** Comes before a statement's first write, with the test of whether it has created a vertex. */
+  public void beginStatement(Predicate<VertexId> isNew) {
+    ownSight = new OwnSight(isNew);
   }
 
-  /** Records that it has set or removed a property that may be hidden from its user. */
-  public void noteSetting(VertexId vertex, int property) {
-    ownSight.noteSetting(vertex, property);
-    sizeBytes += OwnSight.ENTRY_BYTES;
+  public void endStatement() {
+    ownSight = null;
+  }
+
+  /** Records that the running statement changes these marks, which may decide what it sees. */
+  public void noteRelabelling(VertexId vertex, PropertyMap patch) {
+    sizeBytes += requireNonNull(ownSight).noteRelabelling(vertex, patch);
+  }
+
+  /**
+   * Records that it has written a property that may be hidden from its user.
+   *
+   * @param element a stored vertex, or an edge's id
+   */
+  public void noteValue(Object element, int property) {
+    sizeBytes += requireNonNull(ownSight).noteValue(element, property);
   }
 
   public OwnSight ownSight() {
-    return ownSight;
+    return ownSight == null ? OwnSight.NONE : ownSight;
+  }
+
+  /** The running statement's values that a read will give, if it starts now. */
+  public OwnSight.Values ownValuesIn(ReadSpec spec, VertexColumn vertices) {
+    return ownSight == null ? OwnSight.Values.NONE : ownSight.among(visibleTo(spec, vertices));
   }
 
   /** Deletes a vertex. The transaction must delete its edges too. */

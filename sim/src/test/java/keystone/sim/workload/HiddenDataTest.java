@@ -2,7 +2,6 @@ package keystone.sim.workload;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.function.UnaryOperator;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.TokenIdentities;
 import keystone.runtime.Fiber;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ways to hidden data other than a read of the present. */
@@ -148,8 +146,7 @@ final class HiddenDataTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void aDeleteOrAMergeTellsNothingOfHiddenEdges() {
+  void aVertexWithHiddenEdgesIsNeitherDeletedNorMergedAway() {
     db.root("UNWIND [1, 3] AS n CREATE (:Customer {n: n}), (:Customer {n: n + 1})-[:REPORTED]->()");
     db.user(
         "bo", READS, "DENY TRAVERSE ON GRAPH * RELATIONSHIPS REPORTED", "GRANT WRITE ON GRAPH *");
@@ -161,8 +158,9 @@ final class HiddenDataTest {
 
     assertThat(without).isEqualTo("[1]");
     assertThat(db.root("MATCH (:Customer)-[e:REPORTED]->() RETURN count(e)")).isEqualTo("[2]");
-    assertThat(with).matches("\\[1]|FORBIDDEN: .*FORBIDDEN: .*");
-    assumeTrue(with.equals(without), "Known issue: only a vertex with hidden edges is refused");
+    assertThat(with).matches("FORBIDDEN: .*FORBIDDEN: .*");
+    assertThat(db.root("MATCH (c:Customer) WHERE c.n IN [1, 2, 4] RETURN c.n ORDER BY c.n"))
+        .isEqualTo("[2][4]");
   }
 
   @Test

@@ -172,6 +172,33 @@ final class LimitedUserTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("twiceTheSeeds")
+  void aStatementSeesWhatItFoundAndWhatItWrote(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    RandomRights rights = RandomRights.privileges(random);
+    rights.commands.add("GRANT WRITE ON GRAPH * TO one");
+    load(whole, seed, rights, true);
+    Identity ana = userAfter(whole, rights.commands);
+    RandomOwnWrites writes = new RandomOwnWrites(random);
+    int compared = 0;
+    for (int i = 0; i < STATEMENTS / 7; i++) {
+      RandomOwnWrites.Probe probe = writes.next();
+      probe.commands().forEach(command -> whole.run(1, whole.identityOf("root"), command));
+      List<String> expected = rowsAlone(rollingBack(whole, ana, List.of(probe.expected())));
+      List<String> seen = rowsAlone(rollingBack(whole, ana, List.of(probe.statement())));
+      if (!seen.equals(REFUSED)) {
+        compared += seen.isEmpty() ? 0 : 1;
+        assertThat(seen).as("%s: %s", rights, probe).isEqualTo(expected);
+      }
+    }
+    assertThat(compared).as("%s", rights).isPositive();
+  }
+
+  private static List<String> rowsAlone(List<String> outcome) {
+    return outcome.stream().filter(row -> !row.startsWith("{")).toList();
+  }
+
   private static void commitUnlessRefused(
       CalmCluster cluster, Identity user, List<String> statements) {
     cluster.await(

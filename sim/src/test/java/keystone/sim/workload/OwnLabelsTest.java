@@ -1,11 +1,9 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,45 +96,98 @@ final class OwnLabelsTest {
     assertThat(open.run(read)).isEqualTo("[null][null]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (n:Account) SET n:Masked SET n.copy = n.id",
+        "UNWIND [1, 2] AS id MATCH (n:Account {id: id}) SET n:Masked, n.copy = properties(n).id",
+        "MATCH (n:Account) SET n:$('Masked') WITH count(*) AS c MATCH (m:Account) SET m.copy = m.id",
+        "CREATE (:Account:Masked {id: 3}) WITH count(*) AS c MATCH (m:Account) SET m.copy = m.id",
+        "MATCH (n:Account) CALL (n) { SET n:Masked SET n.copy = n.id } IN TRANSACTIONS OF 1 ROW"
+      })
+  void theFirstUseOfALabelThatHidesTheKeyWaitsToo(String statement) {
+    denyMaskedKeys();
+
+    assertThat(db.as("bo", statement)).isEmpty();
+
+    assertThat(copies()).isEqualTo("[1][2]");
+    assertThat(db.as("bo", "MATCH (n:Account) RETURN DISTINCT n.id")).isEqualTo("[null]");
+  }
+
+  /** The name of the label's mark outlives the attempt that made it. */
   @Test
-  @Tag("known-issue")
-  void theFirstUseOfALabelThatHidesTheKeyWaitsToo() {
+  void alsoWhenItsTransactionIsReplayed() {
+    denyMaskedKeys();
+    OpenTransaction open = db.begin("bo");
+    open.run("MATCH (n:Account) WHERE n.balance = 100 SET n.copy = n.id");
+    open.run("MATCH (n:Account) WHERE n.id = 1 SET n:Masked SET n.copy = n.id");
+    db.root("MATCH (n:Account) SET n.copy = -1");
+
+    assertThat(open.commit()).isEqualTo("ok");
+
+    assertThat(copies()).isEqualTo("[1][2]");
+  }
+
+  @Test
+  void butItIsRefusedAVertexThatARivalHasGivenTheLabelSince() {
+    denyMaskedKeys();
+    OpenTransaction open = db.begin("bo");
+    open.run("MATCH (m:Account) WITH max(m.id) AS top " + FIRST + "SET n:Masked, n.copy = top");
+    db.root("CREATE (:Account:Masked {id: 77, balance: 100})", "MATCH (n:Account) SET n.copy = -1");
+
+    assertThat(open.commit()).startsWith("CONFLICT");
+
+    assertThat(copies()).isEqualTo("[-1][-1]");
+  }
+
+  @Test
+  void andSoIsALaterBatch() {
+    denyMaskedKeys();
+    String batch = "MATCH (m:Account) WITH n, max(m.id) AS top SET n:Masked, n.copy = top";
+
+    assertThat(db.as("bo", "MATCH (n:Account) CALL (n) { " + batch + " } IN TRANSACTIONS OF 1 ROW"))
+        .startsWith("FORBIDDEN: Transactions committed: 1");
+
+    assertThat(copies()).isIn("[2][42]", "[42][2]");
+  }
+
+  private void denyMaskedKeys() {
     db.user("bo", "GRANT ALL ON GRAPH *", "DENY READ {id} ON GRAPH * NODES Masked");
+    db.root("MATCH (n:Account) SET n.copy = 42");
+  }
 
-    assertThat(db.as("bo", "MATCH (n:Account) SET n:Masked SET n.copy = n.id")).isEmpty();
-
-    String copies = db.root("MATCH (n:Account:Masked) RETURN n.copy ORDER BY n.id");
-    assertThat(copies).isIn("[1][2]", "[null][null]");
-    assumeTrue(copies.equals("[1][2]"), "Known issue: the new mark's name hides the key at once");
+  private String copies() {
+    return db.root("MATCH (n:Account) WHERE n.id <= 2 RETURN n.copy ORDER BY n.id");
   }
 
   @ParameterizedTest
-  @Tag("known-issue")
   @ValueSource(
       strings = {
         "CREATE (n:Account:Sealed {id: 3}) SET n.balance = 5 WITH n MATCH (m:Account {id: n.id})",
-        "MATCH (n:Sealed) SET n.balance = 5 WITH count(*) AS c MATCH (m:Sealed)"
+        "CREATE (n:Account {id: 3, balance: 5}) SET n:Sealed WITH n MATCH (m:Account {id: n.id})",
+        "MATCH (n:Sealed) SET n.balance = 5 WITH count(*) AS c MATCH (m:Sealed)",
+        "MATCH (n:Sealed) SET n.balance = 5 WITH count(*) AS c MATCH (m:Sealed {balance: 5})",
+        "CREATE (:Sealed {balance: 5}) WITH count(*) AS c MATCH (m:Sealed) WHERE m.balance > 0",
+        "MATCH ()-[e]->() SET e.balance = 5 WITH count(*) AS c MATCH ()-[m:OWES]->()",
+        "MATCH (a)-[e]->() SET e.balance = 5 WITH a MATCH (a)-[m {balance: 5}]->()",
+        "MATCH (a)-->(b) CREATE (a)-[:OWES {balance: 5}]->(b) WITH a MATCH (a)-[m]->() WHERE m.balance > 0"
       })
-  void aHiddenValueThatItSetShowsOnANewVertexAndUnderAFirstLabel(String write) {
-    db.root("CREATE (:Sealed {balance: 100})");
+  void aHiddenValueThatItWroteShowsWhateverHidesIt(String write) {
+    db.root(
+        "CREATE (:Sealed {balance: 100})-[:OWES {balance: 100}]->()",
+        "DENY READ {balance} ON GRAPH * RELATIONSHIPS OWES TO ana");
 
-    String read = db.as("ana", write + " RETURN m.balance");
-
-    assertThat(read).isIn("[5]", "[null]");
-    assumeTrue(read.equals("[5]"), "Known issue: a later match hides the statement's own value");
+    assertThat(db.as("ana", write + " RETURN m.balance, properties(m).balance"))
+        .isEqualTo("[5, 5]");
   }
 
   @Test
-  @Tag("known-issue")
   void settingAHiddenValueAgainTakesNoMoreMemoryThanSettingAnother() {
-    db.root(FIRST + "SET n:Sealed, n.open = 0");
-    String repeats = FIRST + "UNWIND range(1, 800000) AS i SET n.";
-    assertThat(db.as("ana", repeats + "open = i")).isEmpty();
+    db.root(FIRST + "SET n:Sealed");
 
-    String outcome = db.as("ana", repeats + "balance = i");
+    assertThat(db.as("ana", FIRST + "UNWIND range(1, 800000) AS i SET n.balance = i")).isEmpty();
 
-    assertThat(outcome).matches("|LIMIT_EXCEEDED.*");
-    assumeTrue(outcome.isEmpty(), "Known issue: each setting is counted");
+    assertThat(db.root(FIRST + "RETURN n.balance")).isEqualTo("[800000]");
   }
 
   @Test
