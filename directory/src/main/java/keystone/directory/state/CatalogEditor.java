@@ -242,6 +242,10 @@ final class CatalogEditor {
     requireFreeName(uniques.publish(id).name());
   }
 
+  void revealUnique(int id) {
+    requireFreeName(uniques.reveal(id).name());
+  }
+
   /** Its parts take the ids from this one on. */
   void createIndex(int firstId, IndexCommand.CreateIndex index) {
     for (Index other : indexes) {

@@ -31,7 +31,7 @@ public final class CatalogPreview {
       case TimeCommand.SetRetention set -> editor.times().setRetention(set);
       case TimeCommand.Expire set -> editor.times().expire(set.expiry());
       case SessionCommand.OpenFence fence -> editor.open(fence);
-      case SessionCommand.Requirement _ -> {}
+      case SessionCommand.Requirement _, SessionCommand.DropCheckpoint _ -> {}
       default -> throw new IllegalArgumentException("a transaction cannot make " + change);
     }
     return editor.result();

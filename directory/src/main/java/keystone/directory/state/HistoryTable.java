@@ -91,9 +91,7 @@ public final class HistoryTable {
       case HistoryCommand.Describe(long at, String name) ->
           checkpoints.replaceAll(each ->
               each.is(at, name) && !each.isDropped() ? each.in(Checkpoint.Stage.READY) : each);
-      case HistoryCommand.Drop(long at, String name) ->
-          checkpoints.replaceAll(
-              each -> each.is(at, name) ? each.in(Checkpoint.Stage.DROPPING) : each);
+      case HistoryCommand.Drop(long at, String name) -> drop(at, name);
       case HistoryCommand.Forget forget -> forget(forget, version);
       case HistoryCommand.Advance(long after, long through, String header) -> {
         if (after == archive.frontier()) {
@@ -126,6 +124,12 @@ public final class HistoryTable {
       case HistoryCommand.Reinstate rebuilt -> restartArchive(rebuilt, change, version, ownerEpoch);
       case HistoryCommand.Pass(), HistoryCommand.OutdateWrites() -> {}
     }
+    publish();
+  }
+
+  void drop(long version, String name) {
+    checkpoints.replaceAll(
+        each -> each.is(version, name) ? each.in(Checkpoint.Stage.DROPPING) : each);
     publish();
   }
 

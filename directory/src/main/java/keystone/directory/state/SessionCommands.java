@@ -108,6 +108,9 @@ record SessionCommands(
         }
         case UniqueCommand.PublishUnique(int id) ->
             catalog.edit(editor -> editor.publishUnique(id));
+        case UniqueCommand.RevealUnique(int id) -> catalog.edit(editor -> editor.revealUnique(id));
+        case SessionCommand.DropCheckpoint(long version, String name) ->
+            state.history().drop(version, name);
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
           value = session;
@@ -138,7 +141,7 @@ record SessionCommands(
   private void runEach(Session sender, SessionCommand.ChangeCatalog all) {
     catalog.edit(editor -> all.accountChanges().forEach(editor.accounts()::apply));
     for (SessionCommand change : all.changes()) {
-      if (!(change instanceof AccountChange)
+      if (!(change instanceof AccountChange || change instanceof SessionCommand.DropCheckpoint)
           && run(sender, change).orThrow().value() == 0
           && (change instanceof IndexCommand.DropIndex
               || change instanceof UniqueCommand.DropUnique)) {
@@ -146,6 +149,10 @@ record SessionCommands(
             ErrorCode.CONFLICT, "Someone else has just dropped that index or constraint");
       }
     }
+    // Last, since they cannot be taken back.
+    all.changes().stream()
+        .filter(SessionCommand.DropCheckpoint.class::isInstance)
+        .forEach(drop -> run(sender, drop));
   }
 
   /** A proxy that had leased ids before could go on to use ones that the backup holds. */

@@ -101,13 +101,26 @@ final class Uniques {
 
   /** Returns the constraint, which is now ready. */
   Unique publish(int id) {
+    Unique unique = tentative(id, 100);
+    change(id, _ -> unique.entering(Unique.State.READY));
+    return unique;
+  }
+
+  /** Returns the constraint, whose build starts anew. */
+  Unique reveal(int id) {
+    Unique unique = tentative(id, 0);
+    change(id, _ -> unique.entering(Unique.State.BUILDING).withWorker(unique.worker()));
+    return unique;
+  }
+
+  /** Throws unless it has been built so far, and users may see it. */
+  private Unique tentative(int id, int percent) {
     Unique unique = old.unique(id);
-    if (unique == null || !unique.isTentative() || unique.percent() < 100) {
+    if (unique == null || !unique.isTentative() || unique.percent() < percent) {
       throw new KeystoneException(
           ErrorCode.CONFLICT, "The constraint's build was lost with the proxy's session");
     }
     requireNoneLike(unique.type(), unique.label(), unique.properties());
-    change(id, _ -> unique.entering(Unique.State.READY));
     return unique;
   }
 

@@ -1,8 +1,8 @@
 package keystone.model.change;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UsedKeys {
   public static final int LABEL = Catalog.FIRST_INTERNAL_LABEL;
-  public static final int CREATED_AT = 0;
 
   private UsedKeys() {}
 
-  /** The time must not be early, or the key is forgotten early. */
-  public static PropertyMap row(long nowMillis) {
-    return PropertyMap.EMPTY.with(CREATED_AT, nowMillis);
+  /** The partitions in which these change what users see, in ascending order. */
+  public static List<Integer> partitionsWritten(List<Change> changes, int partitionCount) {
+    BitSet written = new BitSet();
+    for (Change change : changes) {
+      if (isVisible(change)) {
+        written.set(change.vertex().partition(partitionCount));
+      }
+    }
+    return written.stream().boxed().toList();
   }
 
   /** If there are several shares, puts a witness first in each that changes what users see. */

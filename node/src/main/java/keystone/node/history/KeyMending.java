@@ -1,5 +1,7 @@
 package keystone.node.history;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -7,13 +9,15 @@ import java.util.Set;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
+import keystone.model.change.KeyUse;
 import keystone.model.change.UsedKeys;
 import keystone.wire.history.ChangeFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives rebuilt partitions the idempotency keys of the transactions that the others have kept (Q6).
- * Its methods block the calling fiber.
+ * Gives rebuilt partitions the idempotency keys of the transactions that the others have kept, and
+ * the revocations of the keys whose transactions are wholly lost (Q6). Its methods block the
+ * calling fiber.
  */
 final class KeyMending {
   private static final int CHANGES_A_FLUSH = 10_000;
@@ -24,7 +28,7 @@ final class KeyMending {
   private @Nullable Share share;
 
   /** The last that had a witness, with the lost partitions that have been given one for it. */
-  private record Share(TransactionId id, VertexId record, BitSet witnesses) {}
+  private record Share(TransactionId id, Set<VertexId> records, BitSet witnesses) {}
 
   KeyMending(LostPartitions lost, long nowMillis) {
     this.lost = lost;
@@ -36,10 +40,15 @@ final class KeyMending {
     for (Change change : part.changes()) {
       VertexId record = UsedKeys.witnessedBy(change);
       if (record != null) {
-        share = new Share(part.id(), record, new BitSet());
-        if (lost.hold(record)) {
-          unflushed.add(new Change.PutVertex(record, UsedKeys.row(nowMillis)));
+        if (share == null || !share.id.equals(part.id())) {
+          share = new Share(part.id(), new LinkedHashSet<>(), new BitSet());
         }
+        share.records.add(record);
+        if (lost.hold(record)) {
+          store(record);
+        }
+      } else if (change instanceof Change.PutVertex put && put.vertex().label() == UsedKeys.LABEL) {
+        revokeIfLost(put.vertex(), KeyUse.of(put.properties()));
       } else if (share != null
           && share.id.equals(part.id())
           && change instanceof Change.EdgeChange half) {
@@ -63,7 +72,17 @@ final class KeyMending {
   private void witnessAt(VertexId end, Share of) {
     if (lost.hold(end) && !of.witnesses.get(lost.partitionOf(end))) {
       of.witnesses.set(lost.partitionOf(end));
-      unflushed.add(UsedKeys.witness(end, of.record));
+      of.records.forEach(record -> unflushed.add(UsedKeys.witness(end, record)));
     }
+  }
+
+  private void revokeIfLost(VertexId record, KeyUse use) {
+    if (!use.written().isEmpty() && use.written().stream().allMatch(lost::include)) {
+      store(requireNonNull(use.revocation(record)));
+    }
+  }
+
+  private void store(VertexId record) {
+    unflushed.add(new Change.PutVertex(record, KeyUse.at(nowMillis).row()));
   }
 }

@@ -72,7 +72,11 @@ final class LostPartitions {
   }
 
   boolean hold(VertexId vertex) {
-    return lost.containsKey(partitionOf(vertex));
+    return include(partitionOf(vertex));
+  }
+
+  boolean include(int partition) {
+    return lost.containsKey(partition);
   }
 
   void read(Collection<VertexId> vertices, ReadSpec spec, GroupUse use) {

@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import keystone.model.change.Change;
+import keystone.model.change.KeyUse;
+import keystone.model.change.UsedKeys;
+import keystone.model.io.Level;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.feed.Origin;
@@ -29,6 +32,11 @@ public final class FinalChanges {
 
   /** Everything that a client's transaction commits. Takes the key that it uses up. */
   public List<Change> all(@Nullable IdempotencyKey key) {
+    return all(key, null);
+  }
+
+  /** The same, for one whose commit begins a build. */
+  public List<Change> all(@Nullable IdempotencyKey key, KeyUse.@Nullable Build build) {
     usedKey = key;
     WriteSet writes = attempt.writes();
     if (caller.clearance().testsLabelWithoutKey(attempt.catalog())) {
@@ -43,11 +51,21 @@ public final class FinalChanges {
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, attempt);
     if (key != null) {
-      key.markUsed(attempt, services.directory().latestMillis());
+      key.markUsed(attempt, useBy(changes, build));
     }
     List<Change> all = withLastLabels(writes.sizeBytes() == sizeBytes ? changes : writes.changes());
     OwnChanges.requireFitForCommit(all, writes, caller.lifeline());
     return all;
+  }
+
+  private KeyUse useBy(List<Change> changes, KeyUse.@Nullable Build build) {
+    int partitionCount = attempt.snapshot().partitionCount();
+    // No rebuild takes back a change of the catalog (Q6).
+    List<Integer> written =
+        attempt.isAt(Level.THIRD) && !attempt.changesCatalog()
+            ? UsedKeys.partitionsWritten(changes, partitionCount)
+            : List.of();
+    return new KeyUse(services.directory().latestMillis(), partitionCount, written, build);
   }
 
   /** Adds the records of the labels with which these changes delete vertices (K13). */

@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.records.StagedDelete;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.query.graph.Graph;
@@ -20,6 +21,7 @@ public final class StagedDeletes {
 
   private static final int FEWEST_HALVES_BLAMED = 100;
 
+  private final @Nullable IdempotencyKey key;
   private final Set<VertexId> tooLarge = new HashSet<>();
 
   // These are about the latest attempt.
@@ -27,6 +29,11 @@ public final class StagedDeletes {
   private @Nullable VertexId largest;
   private long largestHalves;
   private long allHalves;
+
+  /** Takes the statement's key. */
+  public StagedDeletes(@Nullable IdempotencyKey key) {
+    this.key = key;
+  }
 
   /** Those of the latest attempt. */
   public Set<VertexId> vertices() {
@@ -65,7 +72,7 @@ public final class StagedDeletes {
 
   void add(VertexId vertex, Graph graph) {
     if (staged.add(vertex)) {
-      new StagedDelete(vertex).begin(graph);
+      new StagedDelete(vertex).begin(graph, key);
     }
   }
 }

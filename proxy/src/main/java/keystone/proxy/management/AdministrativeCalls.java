@@ -22,11 +22,14 @@ public final class AdministrativeCalls {
   private final CallLog<Boolean> made = new CallLog<>();
   private final CallLog<CatalogEdit> held = new CallLog<>();
   private final boolean readOnly;
+  private final boolean keyed;
   private boolean holds = true;
   private Position settled = Position.START;
 
-  public AdministrativeCalls(boolean readOnly) {
+  /** Takes whether the transaction may only read, and whether it has an idempotency key. */
+  public AdministrativeCalls(boolean readOnly, boolean keyed) {
     this.readOnly = readOnly;
+    this.keyed = keyed;
   }
 
   public static KeystoneException writeInReadMode() {
@@ -70,6 +73,10 @@ public final class AdministrativeCalls {
    */
   public void holdNothing() {
     holds = false;
+  }
+
+  boolean areKeyed() {
+    return keyed;
   }
 
   boolean holds() {

@@ -10,11 +10,13 @@ import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.access.Action;
+import keystone.model.io.Level;
 import keystone.proxy.access.Audit;
+import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.cluster.CheckpointSnapshots;
-import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.retry.WaitEnded;
 import keystone.query.graph.Checkpoints;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
@@ -28,7 +30,10 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
   @Override
   public List<Listed> list() {
     HistoryState state = look();
-    return state.listed().stream().map(each -> describe(each, state)).toList();
+    return state.listed().stream()
+        .filter(each -> !isDroppedInDraft(each))
+        .map(each -> describe(each, state))
+        .toList();
   }
 
   @Override
@@ -52,25 +57,48 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
   @Override
   public void drop(String name) {
     require("drop a checkpoint");
-    client.once(
-        List.of("dropCheckpoint", name),
-        () -> {
-          Checkpoint checkpoint = find(name, look());
-          if (checkpoint.isScheduled()) {
-            throw refusal(
-                "Restores need the scheduled checkpoints. They end by themselves, or with 'keystone admin erase'");
-          }
-          if (client.attempt().mayBeRepeatBy(checkpoint.version())) {
-            // The commit would find that out too late, since the drop stays (W9).
-            throw new StaleSnapshot(
-                ErrorCode.CONFLICT, "The checkpoint is newer than the transaction");
-          }
-          change(
-              new HistoryCommand.Drop(checkpoint.version(), name),
-              "dropped the checkpoint " + name,
-              _ -> {});
-          return true;
-        });
+    List<?> call = List.of("dropCheckpoint", name);
+    String action = "dropped the checkpoint " + name;
+    if (!client.caller().calls().areKeyed()) {
+      client.once(
+          call,
+          () -> {
+            change(new HistoryCommand.Drop(versionToDrop(name), name), action, _ -> {});
+            return true;
+          });
+    } else if (client.attempt().isAt(Level.THIRD)) {
+      // One entry must decide the drop and the key (W9).
+      client.edit(
+          call,
+          _ ->
+              new CatalogEdit(
+                  new SessionCommand.DropCheckpoint(versionToDrop(name), name), action));
+    } else {
+      throw new KeystoneException(
+          ErrorCode.UNSUPPORTED,
+          "A checkpoint can be dropped under an idempotency key only once the upgrade is finished. Leave the key out, or run 'admin finalize' first");
+    }
+  }
+
+  private long versionToDrop(String name) {
+    Checkpoint checkpoint = find(name, look());
+    if (isDroppedInDraft(checkpoint)) {
+      throw CheckpointSnapshots.missing(name);
+    }
+    if (checkpoint.isScheduled()) {
+      throw refusal(
+          "Restores need the scheduled checkpoints. They end by themselves, or with 'keystone admin erase'");
+    }
+    return checkpoint.version();
+  }
+
+  private boolean isDroppedInDraft(Checkpoint checkpoint) {
+    return client.attempt().changesCatalog()
+        && client
+            .attempt()
+            .draft()
+            .changes()
+            .contains(new SessionCommand.DropCheckpoint(checkpoint.version(), checkpoint.name()));
   }
 
   private void takeAndWait(String name, @Nullable Duration keep) {
@@ -87,6 +115,11 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
     while (before.maxKeepSeconds() == 0) {
       client.caller().lifeline().sleepForJob(ClientManagement.CATALOG_POLL_NANOS);
       before = look();
+    }
+    if (before.named(name).filter(this::isDroppedInDraft).isPresent()) {
+      throw refusal(
+          "Under an idempotency key, the drop of '%s' holds only from the commit. Take the checkpoint in a later transaction"
+              .formatted(name));
     }
     if (before.named(name).isPresent()) {
       throw refusal("There is already a checkpoint named '" + name + "'");

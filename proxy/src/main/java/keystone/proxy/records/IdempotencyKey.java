@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
+import keystone.model.change.KeyUse;
 import keystone.model.change.UsedKeys;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
@@ -22,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's name for a write that must be applied at most once.
  *
- * <p>The transaction creates the key's record along with its own changes, and holds it exclusively.
- * A repeat that runs beside the first conflicts with it and is replayed until the first is decided,
- * so it finds the record exactly if the first committed.
+ * <p>The transaction creates the key's records along with its own changes, and holds them
+ * exclusively. A repeat that runs beside the first conflicts with it and is replayed until the
+ * first is decided, so it finds a record exactly if the first committed (W9). It is answered only
+ * once the work that follows that commit has ended too (W30).
  */
 public final class IdempotencyKey {
   /** The entry of {@code tx_metadata} that carries the key. */
@@ -36,11 +40,28 @@ public final class IdempotencyKey {
   private static final int MAX_LENGTH = 256;
 
   private final String text;
-  private final VertexId record;
 
-  private IdempotencyKey(String team, String text) {
+  /** The team's, and then perhaps the user's. */
+  private final List<VertexId> records;
+
+  /** The key's transaction has committed, but its call could not have returned yet. */
+  public static final class Unfinished extends KeystoneException {
+    /** A repeat looks again after so long. */
+    public static final long PAUSE_NANOS = OrphanedDeletes.PERIOD_NANOS;
+
+    private static final long serialVersionUID = 1;
+
+    private Unfinished(String key, String work) {
+      super(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "A transaction with the idempotency key '%s' has committed, but %s. Repeat it to wait for the end"
+              .formatted(key, work));
+    }
+  }
+
+  private IdempotencyKey(String text, List<VertexId> records) {
     this.text = text;
-    this.record = VertexId.of(Records.IDEMPOTENCY_KEY, team.length() + ":" + team + text);
+    this.records = records;
   }
 
   /** The key in a transaction's metadata, if there is one. Each team has keys of its own. */
@@ -49,7 +70,7 @@ public final class IdempotencyKey {
     return switch (metadata.get(METADATA_NAME)) {
       case null -> null;
       case String text when !text.isEmpty() && text.length() <= MAX_LENGTH ->
-          new IdempotencyKey(team, text);
+          new IdempotencyKey(text, List.of(recordOf("", team, text)));
       default ->
           throw new KeystoneException(
               ErrorCode.ARGUMENT,
@@ -57,41 +78,90 @@ public final class IdempotencyKey {
     };
   }
 
-  /** Throws if a transaction with this key had committed by the graph's version. */
+  /** The same key, which also stays used for this user in any other team. From level 3. */
+  public IdempotencyKey following(String userId) {
+    return new IdempotencyKey(text, List.of(records.getFirst(), recordOf("user ", userId, text)));
+  }
+
+  /**
+   * Throws if a transaction with this key had committed by the graph's version, and has not come to
+   * nothing since.
+   *
+   * @throws Unfinished if it is too early to tell, or to say so
+   */
   public void requireUnused(Graph graph) {
-    boolean used;
-    try (Read read =
-        graph.open(ReadSpec.Fetch.EXISTENCE, ReadInput.of(VertexColumn.of(record)), Guess.ABSENT)) {
-      used = read.next() != null;
-    }
-    if (used) {
-      throw new KeystoneException(
-          ErrorCode.ALREADY_APPLIED,
-          "A transaction with the idempotency key '" + text + "' has already been applied");
+    for (VertexId record : records) {
+      PropertyMap row = exists(record, graph) ? Records.fetch(graph, record) : null;
+      if (row != null && stands(KeyUse.of(row), record, graph)) {
+        throw new KeystoneException(
+            ErrorCode.ALREADY_APPLIED,
+            "A transaction with the idempotency key '" + text + "' has already been applied");
+      }
     }
   }
 
-  /** The time must not be early, or the key is forgotten early. */
-  public void markUsed(Graph graph, long nowMillis) {
-    graph.writes().putVertex(record, UsedKeys.row(nowMillis));
+  public void markUsed(Graph graph, KeyUse use) {
+    PropertyMap row = use.row();
+    records.forEach(record -> graph.writes().putVertex(record, row));
   }
 
   /** Takes back the mark of an early prepare, whose writes may since have cancelled out. */
   public void unmark(Graph graph) {
-    graph.writes().forget(record);
+    records.forEach(graph.writes()::forget);
   }
 
   /** Lets the key outlive the loss of its partition wherever the transaction does (Q6). */
   public void addWitnesses(Collection<List<Change>> shares) {
-    UsedKeys.addWitnesses(record, shares);
+    records.forEach(record -> UsedKeys.addWitnesses(record, shares));
   }
 
-  /** Deletes the keys that have been kept long enough. */
+  /** Frees the key, if any, that a constraint was declared under. From level 3. */
+  public static void revokeFor(KeyUse.Build failed, Transactor transactor) {
+    transactor.transact(graph -> {
+      graph.writes().putVertex(failed.revocation(), KeyUse.at(transactor.latestMillis()).row());
+      return true;
+    });
+  }
+
+  /** Deletes the keys that have been kept long enough, and their revocations. */
   public static void expireAll(Transactor transactor) {
     Records.expireAll(
         transactor,
         Records.IDEMPOTENCY_KEY,
-        UsedKeys.CREATED_AT,
+        KeyUse.STAMP,
         () -> transactor.earliestMillis() - KEPT_MILLIS);
+  }
+
+  /** What the list of deletes knows the key by. Another that shares it only has to wait. */
+  long digest() {
+    return VertexId.of(Records.IDEMPOTENCY_KEY, text).hash();
+  }
+
+  private boolean stands(KeyUse use, VertexId record, Graph graph) {
+    if (DeleteList.mayHaveAnyOf(this, graph)) {
+      throw new Unfinished(text, "the cluster is still completing a delete in the background");
+    }
+    KeyUse.Build build = use.build();
+    // By its name, since a rebuild gives it a new id.
+    Unique declared = build == null ? null : graph.catalog().unique(build.name());
+    if (declared != null && declared.state() == Unique.State.BUILDING) {
+      throw new Unfinished(text, "its constraint is still being built");
+    }
+    if (declared != null && build != null && declared.id() == build.id()) {
+      return true;
+    }
+    VertexId revocation = use.revocation(record);
+    return revocation == null || Records.fetch(graph, revocation) == null;
+  }
+
+  private static boolean exists(VertexId record, Graph graph) {
+    try (Read read =
+        graph.open(ReadSpec.Fetch.EXISTENCE, ReadInput.of(VertexColumn.of(record)), Guess.ABSENT)) {
+      return read.next() != null;
+    }
+  }
+
+  private static VertexId recordOf(String kind, String owner, String text) {
+    return VertexId.of(Records.IDEMPOTENCY_KEY, kind + owner.length() + ":" + owner + text);
   }
 }

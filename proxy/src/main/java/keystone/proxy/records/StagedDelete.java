@@ -23,6 +23,7 @@ import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes a vertex that has too many edges for one transaction.
@@ -62,15 +63,17 @@ public final class StagedDelete {
   /**
    * Lists the vertex. Writing it too makes the transaction wait for another's lock. So it does for
    * a listed neighbour's, whose statement has already decided on the edges between them.
+   *
+   * @param key the statement's, whose repeats must wait for the delete
    */
-  public void begin(Graph graph) {
+  public void begin(Graph graph, @Nullable IdempotencyKey key) {
     DeleteList list = new DeleteList(graph);
     for (VertexId listed : list.vertices()) {
       if (isJoinedTo(listed, graph)) {
         graph.writes().patchVertex(listed, PropertyMap.EMPTY);
       }
     }
-    list.add(vertex);
+    list.add(vertex, key);
     graph.writes().patchVertex(vertex, PropertyMap.EMPTY);
   }
 

@@ -27,6 +27,9 @@ public interface Transactor {
   /** A time since 1970 that has come, even if this process's clock is wrong. */
   long earliestMillis();
 
+  /** One that is not early, even so. */
+  long latestMillis();
+
   /** The newest that the process has heard of. It shows the effect of every {@link #call}. */
   Catalog latestCatalog();
 

@@ -2,10 +2,13 @@ package keystone.proxy.schema;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import keystone.model.ErrorCode;
 import keystone.model.catalog.Catalog;
+import keystone.model.change.KeyUse;
+import keystone.model.io.Level;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.catalog.SettingGuard;
@@ -19,6 +22,7 @@ import keystone.query.graph.WriteSet;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.UniqueCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes a {@link CatalogDraft}. Whatever takes long comes first, and leaves nothing behind if
@@ -91,22 +95,48 @@ public final class CatalogCommit {
         return version;
       }
     }
-    if (draft.changes().size() == 1
-        && draft.changes().getFirst() instanceof UniqueCommand.DeclareUnique only) {
-      // Nothing else depends on its build, which may therefore outlast the transaction (U8).
+    UniqueCommand.DeclareUnique only = loneDeclaration();
+    if (only != null) {
       uniques.create(only, this::declare);
       return administration.knownVersion();
     }
     return buildAndPublish(this::publish);
   }
 
-  /** For a transaction that changes constraints, and prepares a write once they are built. */
-  public long publishWithLast(Supplier<PendingWrites.Claim> prepare) {
+  /**
+   * For a transaction that changes constraints, and has an idempotency key (W9).
+   *
+   * @param prepareKey takes the build that is to follow the commit, if any
+   * @param beforeBuild runs between that commit and that build
+   */
+  public long publishWithKey(
+      Function<KeyUse.@Nullable Build, PendingWrites.Claim> prepareKey, Runnable beforeBuild) {
     draft.awaitedBuilds().forEach(uniques::join);
-    return buildAndPublish(changes -> {
-      PendingWrites.Claim prepared = prepare.get();
-      return publishTogether(guarded(changes), prepared);
-    });
+    UniqueCommand.DeclareUnique only = loneDeclaration();
+    if (only == null || !administration.image().has(Level.THIRD)) {
+      return buildAndPublish(changes -> {
+        PendingWrites.Claim prepared = prepareKey.apply(null);
+        return publishTogether(guarded(changes), prepared);
+      });
+    }
+    uniques.createWithKey(
+        only,
+        build -> {
+          PendingWrites.Claim prepared = prepareKey.apply(build);
+          publishTogether(guarded(List.of(new UniqueCommand.RevealUnique(build.id()))), prepared);
+          beforeBuild.run();
+          // The wait for the build may be ended.
+          lifeline.resume();
+        });
+    return administration.knownVersion();
+  }
+
+  /** Nothing else depends on its build, which may therefore outlast the transaction (U8). */
+  private UniqueCommand.@Nullable DeclareUnique loneDeclaration() {
+    return draft.changes().size() == 1
+            && draft.changes().getFirst() instanceof UniqueCommand.DeclareUnique only
+        ? only
+        : null;
   }
 
   private long buildAndPublish(ToLongFunction<List<SessionCommand>> publish) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
@@ -11,6 +12,8 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
+import keystone.model.change.KeyUse;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.CommandResult;
@@ -55,6 +58,27 @@ public final class UniqueBuilds {
     try {
       join(id);
       return id;
+    } finally {
+      release(id);
+    }
+  }
+
+  /**
+   * As {@link #create}, under an idempotency key. Its record must name the constraint's id, so that
+   * is hidden until the commit reveals it.
+   */
+  void createWithKey(UniqueCommand.DeclareUnique declaration, Consumer<KeyUse.Build> commit) {
+    int id = declare(declaration.asTentative(), administration::change);
+    KeyUse.Build build = new KeyUse.Build(id, declaration.name());
+    try {
+      commit.accept(build);
+      join(id);
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
+        // No pass has done this if a user dropped the constraint.
+        IdempotencyKey.revokeFor(build, administration);
+      }
+      throw e;
     } finally {
       release(id);
     }

@@ -19,13 +19,16 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
+import keystone.model.change.KeyUse;
 import keystone.model.column.VertexColumn;
+import keystone.model.io.Level;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.records.BatchSize;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.system.Administration;
 import keystone.query.graph.ClaimRows;
 import keystone.query.graph.EntryTable;
@@ -123,13 +126,24 @@ final class UniquePass {
     } catch (KeystoneException e) {
       // The duplicates may have gone since, and let another pass finish.
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED
-          || administration.change(new UniqueCommand.DropUnique(id, false)).value() != 0
+          || tryToDrop()
           || administration.image().catalog().declaredUniques().stream()
               .noneMatch(unique -> unique.id() == id)) {
         throw e;
       }
       return true;
     }
+  }
+
+  /** It first frees any key that the constraint was declared under, in case it dies then (W30). */
+  private boolean tryToDrop() {
+    Unique unique = administration.latestCatalog().unique(id);
+    if (unique != null
+        && unique.state() == Unique.State.BUILDING
+        && administration.image().has(Level.THIRD)) {
+      IdempotencyKey.revokeFor(new KeyUse.Build(id, unique.name()), administration);
+    }
+    return administration.change(new UniqueCommand.DropUnique(id, false)).value() != 0;
   }
 
   /** Tells whether a catalog still lacks some slice up to the last that this has tried so far. */

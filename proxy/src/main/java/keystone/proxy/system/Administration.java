@@ -160,6 +160,11 @@ public final class Administration implements Transactor, AutoCloseable {
     return directory.earliestMillis();
   }
 
+  @Override
+  public long latestMillis() {
+    return directory.latestMillis();
+  }
+
   /** Returns a catalog that has a token for each of these names. */
   public Catalog createTokens(List<String> labels, List<String> types, List<String> properties) {
     SessionCommand command = new SessionCommand.MakeTokens(labels, types, properties);

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Supplier;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.change.Change;
+import keystone.model.change.KeyUse;
+import keystone.model.io.Level;
 import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
@@ -47,10 +51,10 @@ final class AttemptSeries {
   final Inputs inputs;
   final History history;
   final ClientContext client;
+  final @Nullable IdempotencyKey idempotencyKey;
 
   private final TransactionServices services;
   private final GraphServices graph;
-  private final @Nullable IdempotencyKey idempotencyKey;
   private final @Nullable String checkpoint;
   private AttemptMode mode = AttemptMode.READ_ONLY;
   private @Nullable Attempt attempt;
@@ -77,8 +81,7 @@ final class AttemptSeries {
     this.graph = services.graph();
     this.checkpoint = options.checkpoint();
     this.inputs = new Inputs(graph);
-    this.idempotencyKey =
-        options.readOnly() ? null : IdempotencyKey.of(identity.team(), options.metadata());
+    this.idempotencyKey = options.readOnly() ? null : keyOf(identity, options, graph);
     long timeoutMillis =
         options.timeoutMillis() == TransactionOptions.DEFAULT_TIMEOUT
             ? services.limits().defaultTimeoutMillis()
@@ -95,10 +98,20 @@ final class AttemptSeries {
                 options.metadata()),
             lifeline,
             new RightsWatch(services.rights(), lifeline, identity, audit, clearance),
-            new AdministrativeCalls(options.readOnly()),
+            new AdministrativeCalls(options.readOnly(), idempotencyKey != null),
             new LastingEffects());
     this.history = new History(client.calls());
     this.meter = services.admission().open(identity.team(), lifeline);
+  }
+
+  private static @Nullable IdempotencyKey keyOf(
+      Identity identity, TransactionOptions options, GraphServices graph) {
+    IdempotencyKey key = IdempotencyKey.of(identity.team(), options.metadata());
+    return key == null
+            || identity.equals(Identity.ANONYMOUS)
+            || !graph.loop().level().has(Level.THIRD)
+        ? key
+        : key.following(identity.idIn(graph.directory().latestCatalog()));
   }
 
   boolean hasIdempotencyKey() {
@@ -151,6 +164,7 @@ final class AttemptSeries {
   /** Does one statement or commit, on the current attempt or on as many new ones as it takes. */
   <T> T untilItHolds(Supplier<T> work) {
     meter.beginStep();
+    IdempotencyKey.Unfinished awaited = null;
     try {
       while (true) {
         long begunNanos = graph.loop().nowNanos();
@@ -159,8 +173,14 @@ final class AttemptSeries {
           return work.get();
         } catch (RetryReason reason) {
           awaitRetry(reason, graph.loop().nowNanos() - begunNanos);
+        } catch (IdempotencyKey.Unfinished unfinished) {
+          awaited = unfinished;
+          awaitFirstCall(unfinished);
         }
       }
+    } catch (KeystoneException e) {
+      // "Rolled back" would seem to be said of the first call too.
+      throw awaited != null && e.code() == ErrorCode.TIMED_OUT ? awaited : e;
     } finally {
       retries = null;
       meter.endStep();
@@ -298,14 +318,14 @@ final class AttemptSeries {
   }
 
   /** Prepares the key's record alone, in an attempt that takes the current one's place. */
-  PendingWrites.Claim prepareKey() {
+  PendingWrites.Claim prepareKey(KeyUse.@Nullable Build build) {
     IdempotencyKey key = requireNonNull(idempotencyKey);
     releaseAttempt();
     Snapshot snapshot = graph.directory().awaitSnapshot(lifeline);
     Attempt alone = new Attempt(graph, client, inputs, snapshot, AttemptMode.READ_WRITE, null);
     attempt = alone;
     key.requireUnused(alone);
-    locks().prepare(alone, alone.finalChanges().all(key), history.isReplayable());
+    locks().prepare(alone, alone.finalChanges().all(key, build), history.isReplayable());
     return requireNonNull(locks().pending().claim());
   }
 
@@ -342,9 +362,7 @@ final class AttemptSeries {
 
   /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
   private void awaitRetry(RetryReason reason, long ranNanos) {
-    meter.stop();
-    releaseAttempt();
-    attempt = null;
+    dropAttempt();
     if (retries == null) {
       retries = new RetryPolicy(graph.loop());
     }
@@ -365,6 +383,27 @@ final class AttemptSeries {
     }
     client.clearance().forgetNeeds();
     services.outcomes().replays++;
+  }
+
+  /** Returns when a repeat may look at its key again (W30). It holds nobody up meanwhile. */
+  private void awaitFirstCall(IdempotencyKey.Unfinished unfinished) {
+    if (!history.isReplayable()) {
+      throw unfinished;
+    }
+    dropAttempt();
+    cancelNextSnapshot();
+    retries = null;
+    if (locks != null) {
+      locks.endStep();
+    }
+    lifeline.sleepForJob(IdempotencyKey.Unfinished.PAUSE_NANOS);
+    client.clearance().forgetNeeds();
+  }
+
+  private void dropAttempt() {
+    meter.stop();
+    releaseAttempt();
+    attempt = null;
   }
 
   private void pause(long nanos) {

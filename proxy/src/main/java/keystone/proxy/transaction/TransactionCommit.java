@@ -24,11 +24,12 @@ final class TransactionCommit {
   private final AttemptSeries attempts;
   private final ClientContext client;
   private final SettingGuard guard;
-  private final StagedDeletes deletes = new StagedDeletes();
+  private final StagedDeletes deletes;
 
   TransactionCommit(AttemptSeries attempts) {
     this.attempts = attempts;
     this.client = attempts.client;
+    this.deletes = new StagedDeletes(attempts.idempotencyKey);
     this.guard = new SettingGuard(client.services().loop(), client.services().directory());
   }
 
@@ -88,7 +89,7 @@ final class TransactionCommit {
       return client.publish(
           draft,
           attempts.preparesKeyLast(attempt)
-              ? () -> commit.publishWithLast(attempts::prepareKey)
+              ? () -> commit.publishWithKey(attempts::prepareKey, attempts::release)
               : commit::publishAlone);
     }
   }

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
 import keystone.model.value.Values;
@@ -30,17 +32,30 @@ import keystone.query.execution.Sink;
 public final class MergeStep extends WritingStep {
   private final MergePlan plan;
   private final int[] slots;
+
+  /** Those of the pattern's vertices, be they bound or its own. */
+  private final int[] vertexSlots;
+
   private int[] exported = {};
 
   public MergeStep(MergePlan plan) {
     this.plan = plan;
     this.slots = plan.create().stream().mapToInt(NewElement::slot).toArray();
+    this.vertexSlots =
+        plan.create().stream()
+            .flatMapToInt(element ->
+                element instanceof NewElement.NewEdge edge
+                    ? IntStream.of(edge.startSlot(), edge.endSlot())
+                    : IntStream.of(element.slot()))
+            .distinct()
+            .toArray();
   }
 
   @Override
   protected void requireInput(Demand demand) {
     plan.onCreate().require(demand);
     plan.onMatch().require(demand);
+    demand.useAll(vertexSlots);
     exported = Arrays.stream(slots).filter(demand::define).toArray();
     Demand onMatches = new Demand(Demand.Duplicates.KEPT);
     onMatches.useAll(exported);
@@ -92,9 +107,27 @@ public final class MergeStep extends WritingStep {
     }
     Batch merged = batch.select(inputRows);
     merged.setAll(exported, patterns.take().select(patternRows));
+    holdDying(execution, merged);
     assign(execution, merged, row -> creators.get(inputRows.getInt(row)));
     memory.release();
     return merged;
+  }
+
+  /**
+   * A match writes nothing, so it would be confirmed beside a delete that is already under way
+   * (I3). A hold makes it wait for that, as any write does.
+   */
+  private void holdDying(Execution execution, Batch merged) {
+    for (CatalogLock lock : execution.catalog().locks()) {
+      for (int i = 0; i < vertexSlots.length && !lock.reservation(); i++) {
+        VertexColumn vertices = merged.vertices(vertexSlots[i]);
+        for (int row = 0; row < merged.size(); row++) {
+          if (lock.closes(vertices.get(row))) {
+            execution.graph().writes().patchVertex(vertices.get(row), PropertyMap.EMPTY);
+          }
+        }
+      }
+    }
   }
 
   /** Gives each row that has no match a new pattern, and returns the rows that made one. */

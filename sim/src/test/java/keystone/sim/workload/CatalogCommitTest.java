@@ -2,20 +2,17 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import keystone.model.KeystoneException;
 import keystone.model.catalog.Unique;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -390,25 +387,6 @@ final class CatalogCommitTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void theBuildOfALoneConstraintOutlastsAKeyedTransactionToo() {
-    cluster.losesPrepares = _ -> true;
-    CompletableFuture<?> late =
-        cluster.start(
-            1,
-            new TransactionOptions(false, 500, Map.of("idempotencyKey", "once")),
-            one -> CalmCluster.autoCommit(one, PHONES, Map.of()));
-    cluster.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.catalog().uniques()).hasSize(2);
-    cluster.losesPrepares = _ -> false;
-    assertThatThrownBy(() -> cluster.await(late)).hasMessageContaining("within its timeout");
-    cluster.simulation.runFor(Duration.ofSeconds(10));
-
-    assumeTrue(
-        view(this::run).contains("[phone, false]"), "Known issue: the build ends with the timeout");
-  }
-
-  @Test
   void aConstraintWhoseKeyIsUsedDuringItsBuildIsNotPublished() {
     String before = view(this::run);
     CompletableFuture<String> building = startKeyed(1, PHONES);
@@ -423,17 +401,7 @@ final class CatalogCommitTest {
   }
 
   private CompletableFuture<String> startKeyed(int proxy, String statement) {
-    return cluster.start(
-        proxy,
-        new TransactionOptions(false, 0, Map.of("idempotencyKey", "once")),
-        one -> {
-          try {
-            CalmCluster.autoCommit(one, statement, Map.of());
-            return "ok";
-          } catch (KeystoneException e) {
-            return e.code().name();
-          }
-        });
+    return new KeyedCalls(cluster).start(proxy, "once", 0, statement);
   }
 
   @Test

@@ -16,17 +16,20 @@ import keystone.runtime.Fiber;
 import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A shop is deleted whose few edges are too much for the nodes' room, so it goes in stages (I3).
  */
 final class ClosedVertexTest {
+  private static final NodeSettings ROOM = NodeSettings.withMemory(1 << 20);
   private static final int EDGES = 600;
   private static final String SHOP = "MATCH (s:Shop {id: 1}) ";
   private static final String DELETE = SHOP + "WHERE s.shut DETACH DELETE s RETURN count(*)";
   private static final String PAY = "MERGE (s:Shop {id: 1}) CREATE (:Debt)-[:OWES]->(s)";
 
-  private final CalmCluster cluster = new CalmCluster(16, NodeSettings.withMemory(1 << 20));
+  private CalmCluster cluster = new CalmCluster(16, ROOM);
 
   @BeforeEach
   void load() {
@@ -52,6 +55,49 @@ final class ClosedVertexTest {
     cluster.run(1, PAY);
     cluster.await(delete);
     assertThat(degree()).isEqualTo("[1]");
+  }
+
+  @Test
+  void aMergeWaitsAndThenMakesANewVertex() {
+    CompletableFuture<String> delete = startDelete();
+    cluster.run(1, "MERGE (s:Shop {id: 1})");
+    cluster.await(delete);
+    assertThat(degree()).isEqualTo("[0]");
+  }
+
+  @Test
+  void aMergeFindsNoEdgeThatIsAboutToGo() {
+    CompletableFuture<String> delete = startDelete();
+    assertThat(cluster.run(1, SHOP + "MERGE (s)<-[:PAID]-(:Client) RETURN count(*)"))
+        .isEqualTo("[0]");
+    cluster.await(delete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aRepeatIsAnsweredOnlyOnceTheVertexIsGone(boolean newestLevel, boolean crash) {
+    if (!newestLevel) {
+      cluster = CalmCluster.beforeUpgrade(16, ROOM);
+      load();
+    }
+    var _ = underWay(keyed(0, "once", 0, DELETE));
+    if (crash) {
+      cluster.killProxy(0);
+    }
+    assertThat(cluster.await(keyed(1, "once", 0, DELETE))).isEqualTo("ALREADY_APPLIED");
+    assertThat(degree()).isEmpty();
+  }
+
+  @Test
+  void aRepeatThatTimesOutSaysSoAndOtherKeysDoNotWait() {
+    cluster.await(keyed(1, "other", 0, "CREATE (:Debt)"));
+    var _ = underWay(keyed(0, "once", 0, DELETE));
+    cluster.killProxy(0);
+
+    assertThat(cluster.await(keyed(1, "other", 500, "CREATE (:Debt)")))
+        .isEqualTo("ALREADY_APPLIED");
+    assertThat(cluster.await(keyed(1, "once", 500, DELETE))).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(degree()).isNotEmpty();
   }
 
   @Test
@@ -141,7 +187,7 @@ final class ClosedVertexTest {
     VertexId shop = shop();
     cluster.administer(administration ->
         administration.transact(graph -> {
-          new StagedDelete(shop).begin(graph);
+          new StagedDelete(shop).begin(graph, null);
           return true;
         }));
     SessionCommand inherit =
@@ -171,9 +217,16 @@ final class ClosedVertexTest {
     return VertexId.of(cluster.catalog().labels().token("Shop"), 1);
   }
 
-  /** Returns once a reader has seen that the delete is under way. */
+  private CompletableFuture<String> keyed(int proxy, String key, long timeoutMillis, String text) {
+    return new KeyedCalls(cluster).start(proxy, key, timeoutMillis, text);
+  }
+
   private CompletableFuture<String> startDelete() {
-    CompletableFuture<String> delete = start(0, DELETE);
+    return underWay(start(0, DELETE));
+  }
+
+  /** Returns once a reader has seen that the delete is under way. */
+  private CompletableFuture<String> underWay(CompletableFuture<String> delete) {
     while (degree().equals("[" + EDGES + "]")) {
       assertThat(delete).isNotCompletedExceptionally();
     }

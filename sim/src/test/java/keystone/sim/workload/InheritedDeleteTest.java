@@ -79,7 +79,7 @@ final class InheritedDeleteTest {
     VertexId shop = VertexId.of(cluster.catalog().labels().token("Shop"), 1);
     cluster.administer(administration ->
         administration.transact(graph -> {
-          new StagedDelete(shop).begin(graph);
+          new StagedDelete(shop).begin(graph, null);
           return true;
         }));
   }

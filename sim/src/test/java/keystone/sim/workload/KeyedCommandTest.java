@@ -2,7 +2,6 @@ package keystone.sim.workload;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import keystone.model.KeystoneException;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.procedure.Procedures;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,7 +151,7 @@ final class KeyedCommandTest {
     assertThat(keyed("once", true, DROP)).isEqualTo("ok");
     beginCheckpoint();
 
-    assertThat(repeat.run(DROP)).startsWith("ALREADY_APPLIED");
+    assertThat(repeat.run(DROP) + repeat.commit()).startsWith("ALREADY_APPLIED");
     assertThat(secured.root(KEPT)).isEqualTo("[1]");
   }
 
@@ -168,15 +166,53 @@ final class KeyedCommandTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void norDoesTheRepeatOfADropThatNeverCommitted() {
+  void aDropThatNeverCommitsLeavesTheCheckpointToItsRepeat() {
     secured.root(TAKE);
-    assertThat(begin("once").run(DROP)).isEmpty();
+    OpenTransaction first = begin("once");
+    assertThat(first.run(DROP) + first.run(KEPT)).isEqualTo("[0]");
     cluster.killProxy(1);
-    secured.root(TAKE);
+    assertThat(secured.root(KEPT)).isEqualTo("[1]");
 
-    assertThat(keyed("once", true, DROP)).isIn("ok", "ALREADY_APPLIED");
-    assumeTrue(secured.root(KEPT).equals("[1]"), "Known issue: the drop stays, without its key");
+    assertThat(keyed("once", true, DROP)).isEqualTo("ok");
+    secured.root(TAKE);
+    assertThat(keyed("once", true, DROP)).isEqualTo("ALREADY_APPLIED");
+    assertThat(secured.root(KEPT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aDropGoesWithTheRestOfARefusedCommit() {
+    secured.root(TAKE);
+    OpenTransaction open = begin("once");
+    assertThat(open.run(DROP) + open.run("CREATE INDEX owners FOR (s:Shop) ON (s.owner)"))
+        .isEmpty();
+    secured.root("CREATE INDEX owners FOR (s:Shop) ON (s.name)");
+
+    assertThat(open.commit()).isNotEqualTo("ok");
+    assertThat(secured.root(KEPT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aDroppedNameIsFreeOnlyAfterTheCommit() {
+    secured.root(TAKE);
+    assertThat(begin("once").run(DROP + " " + TAKE + " RETURN name")).contains("later transaction");
+    assertThat(begin("once").run(DROP + " " + DROP)).contains("no checkpoint named");
+    assertThat(secured.root(KEPT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aKeyFollowsItsUserToAnotherTeamAndStaysWithTheFirst() {
+    secured.user("ann", "GRANT ALL GRAPH PRIVILEGES ON GRAPH *");
+    secured.user("bob", "GRANT ALL GRAPH PRIVILEGES ON GRAPH *");
+    secured.root(
+        "CALL keystone.setUser('ann', {team: 'sales'})",
+        "CALL keystone.setUser('bob', {team: 'sales'})");
+    assertThat(keyed("ann", "once", true, "CREATE (:Shop)")).isEqualTo("ok");
+
+    secured.root("CALL keystone.setUser('ann', {team: 'root'})");
+
+    assertThat(keyed("ann", "once", true, "CREATE (:Shop)")).isEqualTo("ALREADY_APPLIED");
+    assertThat(keyed("bob", "once", true, "CREATE (:Shop)")).isEqualTo("ALREADY_APPLIED");
+    assertThat(keyed("root", "once", true, "CREATE (:Shop)")).isEqualTo("ok");
   }
 
   /** It would be ready only a minute later, behind the open transaction. */

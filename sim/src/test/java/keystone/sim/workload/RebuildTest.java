@@ -29,6 +29,8 @@ import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
+import keystone.model.change.KeyUse;
+import keystone.model.change.UsedKeys;
 import keystone.node.history.Rebuild;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.records.IdempotencyKey;
@@ -285,7 +287,6 @@ final class RebuildTest extends RebuildFixture {
   }
 
   @Test
-  @Tag("known-issue")
   void soCanOneWhoseKeyWasInAnotherPartition() {
     IntConsumer create = id -> runOnce(id, "CREATE (:A {id: %d})".formatted(id));
     isLost = (_, message) -> message instanceof ShardOrder;
@@ -295,9 +296,32 @@ final class RebuildTest extends RebuildFixture {
     rebuild();
     IntStream.range(100, 140).forEach(create);
 
-    List<?> there = run("MATCH (a:A) WHERE a.id >= 100 RETURN a.id");
-    assertThat(there).isNotEmpty().doesNotHaveDuplicates();
-    assumeTrue(there.size() == 40, "Known issue: a key outlives all of its transaction's writes");
+    assertThat(run("MATCH (a:A) WHERE a.id >= 100 RETURN a.id")).hasSize(40);
+
+    // A second use of a key is not revoked with the first.
+    IntStream.range(100, 140).forEach(key -> runOnce(key, "CREATE (:Again)"));
+    assertThat(run("MATCH (a:Again) RETURN a")).isEmpty();
+  }
+
+  @Test
+  void butNotOneThatAlsoChangedTheCatalog() {
+    String change =
+        "CREATE (:A {id: %d}) WITH 1 AS one CALL keystone.setTimeProperty('T%<d', 'ts')";
+    isLost = (_, message) -> message instanceof ShardOrder;
+    IntStream.range(100, 140).forEach(id -> runOnce(id, change.formatted(id)));
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+    Rebuild rebuild = newRebuild();
+    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
+    apply(rebuild, plan);
+
+    IntStream.range(100, 140)
+        .filter(key ->
+            !plan.manifests()
+                .containsKey(VertexId.of(UsedKeys.LABEL, "0:k" + key).partition(PARTITIONS)))
+        .forEach(key -> runOnce(key, "CREATE (:Again)"));
+    assertThat(run("MATCH (a:A) WHERE a.id >= 100 RETURN a.id")).hasSizeBetween(1, 39);
+    assertThat(run("MATCH (a:Again) RETURN a")).isEmpty();
   }
 
   @Test
@@ -352,7 +376,7 @@ final class RebuildTest extends RebuildFixture {
               try (Administration administration = ((ProxyLoop) proxy.database()).administer()) {
                 return administration.transact(graph -> {
                   graph.writes().putVertex(VertexId.of(LABEL, id), PropertyMap.EMPTY);
-                  key.markUsed(graph, proxy.process().epochMillis());
+                  key.markUsed(graph, KeyUse.at(proxy.process().epochMillis()));
                   return true;
                 });
               }

@@ -188,6 +188,16 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** Takes a checkpoint out of use, if it still exists. It is never refused. From level 3. */
+  record DropCheckpoint(long version, String name) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(96);
+      out.writeVarLong(version);
+      out.writeString(name);
+    }
+  }
+
   /**
    * Makes all of a transaction's changes of the catalog, or none (C7). A drop of something that has
    * gone is refused. The result's value is the last id given to an index or constraint.
@@ -403,6 +413,8 @@ public sealed interface SessionCommand {
               in.readVarInt(),
               List.copyOf(in.readList(ByteReader::readVarInt)),
               kind == 74 || kind == 79);
+      case 96 -> new DropCheckpoint(in.readVarLong(), in.readString());
+      case 97 -> new UniqueCommand.RevealUnique(in.readVarInt());
       case 75 -> new UniqueCommand.PublishUnique(in.readVarInt());
       case 71 -> new UniqueCommand.DropUnique(in.readVarInt(), in.readBoolean());
       case 72 -> new UniqueCommand.AssignUnique(in.readVarInt(), in.readBoolean());

@@ -43,6 +43,18 @@ public sealed interface UniqueCommand extends SessionCommand.OfCatalogPart {
     }
   }
 
+  /**
+   * Makes a tentative constraint one whose build users see, and that outlasts its worker, if
+   * nothing like it exists. From level 3.
+   */
+  record RevealUnique(int id) implements UniqueCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(97);
+      out.writeVarInt(id);
+    }
+  }
+
   /** Drops a unique constraint. A build that has failed drops it only if it is not ready. */
   record DropUnique(int id, boolean evenIfReady) implements UniqueCommand {
     @Override
