@@ -1,10 +1,10 @@
 package keystone.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import org.junit.jupiter.api.Tag;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,9 +148,8 @@ final class FirstLineTest extends ImportFixture {
 
   /** A table with its header, and a longer one without, can be the very same file. */
   @ParameterizedTest
-  @Tag("known-issue")
   @CsvSource({"id, noun", "name, title"})
-  void aFirstRowThatReadsAsAHeaderIsNotLost(String key, String other) throws IOException {
+  void aFirstLineThatReadsAsAHeaderIsOneAndIsNamed(String key, String other) throws IOException {
     String csv = "%s,%s\nbook,dune\nfilm,alien\n".formatted(key, other);
     String same = file("same.csv", csv);
     nodes("Headed.%s=%s".formatted(key, same));
@@ -158,9 +157,11 @@ final class FirstLineTest extends ImportFixture {
     nodes("Bare=" + file("header.csv", "word,example\n") + "," + same);
     assertThat(load().vertices()).isEqualTo(3);
 
-    int vertices = graphOf(csv).size();
-    assertThat(vertices).isIn(2, 3);
-    assumeTrue(vertices == 3, "Known issue: the first row is taken for the header");
+    List<String> notes = new ArrayList<>();
+    onNote = notes::add;
+    assertThat(graphOf(csv)).hasSize(2);
+    assertThat(notes)
+        .contains("%s has the header '%s', '%s'".formatted(folder.resolve("a.csv"), key, other));
   }
 
   @Test

@@ -2,13 +2,13 @@ package keystone.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,18 +71,25 @@ final class QuotingTest extends ImportFixture {
             "Line(id=1){text='\"a\"'}", "Line(id=2){text='\"b\"\" c'}", "Line(id=3){text='🐀 \"'}");
   }
 
-  /** The same bytes are ordinary CSV, with one row whose text has three lines. */
+  /** Two stray quotes give the same bytes, so the user is told. */
   @ParameterizedTest
-  @Tag("known-issue")
   @ValueSource(chars = {',', ';'})
-  void rowsBetweenStrayQuotesAreNotLostWithOtherDelimiters(char delimiter) throws IOException {
-    String content = "id,text\n1,\"It was\n2,late\n3,by then.\"\n".replace(',', delimiter);
-    nodes("Line=" + file("lines.csv", content));
+  void inCsvQuotesJoinLinesAndSuchCellsAreCounted(char delimiter) throws IOException {
+    List<String> notes = new ArrayList<>();
+    onNote = notes::add;
+    String content =
+        "id,text,\"more\nlines\"\n0,\"one\",\n1,\"It was\n2,late\n3,by then.\",\n4,\"a\"\"\rb\",\"c\r\nd\"\n";
 
-    long vertices = load().vertices();
+    assertThat(graphOf(content.replace(',', delimiter))).hasSize(3);
 
-    assertThat(vertices).isIn(1L, 3L);
-    assumeTrue(vertices == 3, "Known issue: three rows are read as one");
+    assertThat(notes)
+        .containsOnlyOnce(
+            "Quoted cells that span lines: 3, as in %s, line 4".formatted(folder.resolve("a.csv")));
+  }
+
+  @Test
+  void withTabsQuotesEncloseACellToo() throws IOException {
+    assertThat(graphOf("id\ttitle\n1\t\"Heroes\"\n")).containsExactly("A(id=1){title='Heroes'}");
   }
 
   private void readWithQuoting(boolean quoting) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -14,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,9 +27,9 @@ final class SavedFilesTest extends ImportFixture {
         "id,name\na,Ann\n\uFEFF\nb,Bo\n\uFEFF",
         "\"\uFEFFid\",\"name\"\na,Ann\n\"\uFEFFid\",\"name\"\nb,Bo\n",
         "id,name\na,Ann\n\"\uFEFFid\",\"name\"\nb,Bo\n",
-        "sep=;\nid;name\na;Ann\nsep=;;\nSEP=;\nb;Bo\n",
+        "sep=;\nid;name\na;Ann\nSEP=;;\n;\n\nid;name\nb;Bo\n",
         "sep=;\nid;name\na;Ann\nsep=;\nid;name\nb;Bo\n",
-        "id;name\r\na;Ann\r\n\uFEFF\"sep=;\"\r\nid;name\r\nb;Bo\r\nsep=;",
+        "id;name\r\na;Ann\r\n\uFEFF\"sep=;\"\r\nid;name\r\nb;Bo\r\n",
         "sep=,\r\uFEFFid,name\ra,Ann\rsep=,\r\uFEFFid,name\rb,Bo\r"
       })
   void joinedFilesGiveTheirRows(String csv) throws IOException {
@@ -48,7 +46,7 @@ final class SavedFilesTest extends ImportFixture {
     assertThat(graphOf("text,id\n" + rows))
         .hasSize(30_000)
         .allMatch(vertex -> vertex.endsWith("{text='two\nlines'}"));
-    assertRefusalOf("text,id\n" + rows + "sep=,\nshort\n").contains("line 60003");
+    assertRefusalOf("text,id\n" + rows + "sep=,\ntext,id\nshort\n").contains("line 60004");
   }
 
   @Test
@@ -98,13 +96,37 @@ final class SavedFilesTest extends ImportFixture {
         .contains("line 1", "--no-quotes");
   }
 
-  @Test
-  @Tag("known-issue")
-  void aRowThatSpellsTheLineOfADelimiterIsLoaded() throws IOException {
-    List<String> graph = graphOf("id,name\na,Ann\nSep=,\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sep=,",
+        "sep=,\n",
+        "sep=,,\r\nb,Bo\r\n",
+        "sep=,\n\nb,\"Bo\"x\n",
+        "SEP=,\nsep=,\nid,name\n"
+      })
+  void aRowThatSpellsTheLineOfADelimiterIsNotDropped(String end) throws IOException {
+    assertRefusalOf("id,name\na,Ann\n" + end).contains("line 3", "no header follows", "quotes");
+  }
 
-    assertThat(graph).contains("A(id='a'){name='Ann'}");
-    assumeTrue(graph.size() == 2, "Known issue: it is taken for the start of a joined file");
+  @Test
+  void norIsOneThatStartsALaterFile() throws IOException {
+    nodes("A=" + file("header.csv", "id,name\n") + "," + file("rows.csv", "sep=,\na,Ann\n"));
+    assertRefusal().contains("rows.csv, line 1", "no header follows");
+  }
+
+  @Test
+  void inQuotesItIsLoaded() throws IOException {
+    assertThat(graphOf("id,name\n\"sep=\",\n")).containsExactly("A(id='sep=')");
+  }
+
+  @Test
+  void itsHeaderMayLieInTheNextChunk() throws IOException {
+    String files =
+        IntStream.range(0, 30_000)
+            .mapToObj("sep=;\nid;name\n%d;Ann\n"::formatted)
+            .collect(Collectors.joining());
+    assertThat(graphOf(files)).hasSize(30_000);
   }
 
   @Test

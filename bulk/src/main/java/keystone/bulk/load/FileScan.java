@@ -3,6 +3,7 @@ package keystone.bulk.load;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.cell.InferredType;
@@ -12,6 +13,7 @@ import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.InputFile;
 import keystone.bulk.table.Problems;
+import keystone.bulk.table.SpanningCells;
 import keystone.bulk.table.Table;
 
 /**
@@ -39,6 +41,7 @@ final class FileScan<L extends Layout> {
   private final long memoryBytes;
   private final FileShares shares;
   private final List<InputFile> files;
+  private final AtomicReference<SpanningCells> spanning = new AtomicReference<>(SpanningCells.NONE);
 
   FileScan(String step, List<L> layouts, Crew crew, long memoryBytes, Progress progress) {
     this.memoryBytes = memoryBytes;
@@ -80,6 +83,9 @@ final class FileScan<L extends Layout> {
         throw new IOException("an input file changed while it was being read");
       }
     }
+    if (spanning.get().count() > 0) {
+      progress.note(spanning.get().describe());
+    }
   }
 
   /**
@@ -89,6 +95,7 @@ final class FileScan<L extends Layout> {
   private boolean readAll(Workers workers, Sink<L> sink) throws IOException {
     Problems problems = new Problems();
     Problems objections = new Problems();
+    spanning.set(SpanningCells.NONE);
     AtomicBoolean typesHold = new AtomicBoolean(true);
     try (FileQueue queue = new FileQueue(files, shares, workers.count(), memoryBytes)) {
       workers.drain(worker -> {
@@ -103,6 +110,7 @@ final class FileScan<L extends Layout> {
           progress.update(step, queue.fractionRead());
           L layout = layouts.get(work.file());
           Batch batch = work.chunk().parse(layout.cells().types(), problems);
+          spanning.accumulateAndGet(batch.spanning(), SpanningCells::plus);
           if (!batch.usable()) {
             typesHold.set(false);
           } else if (typesHold.get() && !objections.isFull()) {

@@ -32,20 +32,14 @@ final class Columns {
         column.addNull();
       };
 
-  /** pandas and R number the rows in a first column without a name. */
-  private static final CellParser ROW_NUMBERS =
-      (cell, _, column) -> {
-        if (!cell.isBlank() && cell.plainInteger() == null) {
-          throw new BadCell(
-              "the header gives this column no name, and it holds no row number. Name it with"
-                  + " --rename 1=NAME, or leave it out with --type 1=ignore");
-        }
-        column.addNull();
-      };
+  private record Owner(boolean ofEdges, String name) {}
 
   private final ColumnOptions options;
   private final Set<String> unusedOptions = new TreeSet<>();
   private final Map<String, InferredType> inferred = new LinkedHashMap<>();
+
+  /** The labels and types whose files have begun to number their rows. */
+  private final Set<Owner> numbered = new HashSet<>();
 
   private final PropertyTypes propertyTypes = new PropertyTypes();
 
@@ -137,7 +131,7 @@ final class Columns {
         throw header.failure(BadCell.quote(field.heading()) + " has no use in this file");
       }
       if (type == null && field.index() == 0 && field.heading().isEmpty() && !isMentioned(field)) {
-        type = _ -> ROW_NUMBERS;
+        type = rowNumbers(header, new Owner(ofEdges, owner));
       }
       if (type == null && header.file().isUnnamedRange(field.heading()) && !isMentioned(field)) {
         type = IGNORED;
@@ -166,6 +160,18 @@ final class Columns {
           "--type or --rename names a column that no file has: "
               + String.join(", ", unusedOptions));
     }
+  }
+
+  private ColumnType rowNumbers(Header header, Owner owner) {
+    if (!numbered.contains(owner)) {
+      new FirstRows(header)
+          .firstIn(header.fields().getFirst())
+          .ifPresent(first -> {
+            RowNumbers.requireStart(header, first);
+            numbered.add(owner);
+          });
+    }
+    return _ -> new RowNumbers();
   }
 
   private ColumnType propertyType(Header header, PropertyTypes.Property property, Field field) {

@@ -48,6 +48,7 @@ public final class Mapping {
     for (VertexFiles list : request.vertices()) {
       List<InputFile> files = InputFile.of(list.files(), request.reading());
       Header first = Header.of(files.getFirst());
+      noteHeader(first, request);
       String key = keyColumn(list.key(), first, files.size() > 1);
       for (InputFile file : files) {
         Header header = Header.of(file);
@@ -59,6 +60,7 @@ public final class Mapping {
     for (EdgeFiles list : request.edges()) {
       List<InputFile> files = InputFile.of(list.files(), request.reading());
       Header first = Header.of(files.getFirst());
+      noteHeader(first, request);
       EndColumns.Choice ends = endColumns(list, first);
       for (InputFile file : files) {
         Header header = Header.of(file);
@@ -76,7 +78,10 @@ public final class Mapping {
     return edges;
   }
 
-  /** The columns that were taken for keys and ends though neither a flag nor a header said so. */
+  /**
+   * The lines that were taken for headers, and the columns that were taken for keys and ends though
+   * neither a flag nor a header said so.
+   */
   public Set<String> choices() {
     return choices;
   }
@@ -108,6 +113,12 @@ public final class Mapping {
   /** The types that are taken from values, by {@code Label.property}. */
   public Map<String, InferredType> inferredTypes() {
     return columns.inferred();
+  }
+
+  private void noteHeader(Header header, ImportRequest request) {
+    if (!header.file().isTyped() && !request.reading().exported()) {
+      choices.add("%s has the header %s".formatted(header.file().name(), header.headings()));
+    }
   }
 
   private Layout.Vertices layOutVertices(VertexFiles list, Header header, @Nullable String column) {

@@ -9,13 +9,15 @@ import keystone.model.column.ValueColumn;
  * @param lines where in its file each row starts
  * @param usable false if a column did not fit the type that was guessed for it
  */
-public record Batch(ValueColumn[] columns, long[] lines, int size, boolean usable) {
+public record Batch(
+    ValueColumn[] columns, long[] lines, int size, boolean usable, SpanningCells spanning) {
   /** Ends a chunk, once the parsers have filled the columns. */
-  static Batch finish(CellParser[] parsers, ValueColumn[] columns, long[] lines, int size) {
+  static Batch finish(
+      CellParser[] parsers, ValueColumn[] columns, long[] lines, int size, SpanningCells spanning) {
     boolean usable = true;
     for (CellParser parser : parsers) {
       usable &= parser.finish();
     }
-    return new Batch(columns, lines, size, usable);
+    return new Batch(columns, lines, size, usable, spanning);
   }
 }

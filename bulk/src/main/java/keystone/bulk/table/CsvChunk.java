@@ -50,6 +50,15 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     return String.valueOf(cause.getMessage());
   }
 
+  private static boolean hasLineBreak(char[] chars, int offset, int length) {
+    for (int at = offset; at < offset + length; at++) {
+      if (chars[at] == '\n' || chars[at] == '\r') {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private final class Rows extends CsvCallbackHandler<Rows> {
     private final List<String> header = format.header();
     private final char delimiter = format.delimiter();
@@ -63,7 +72,10 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     private final RepeatedHeaders repeats;
     private final ObjIntConsumer<Cell> parser = this::parse;
 
+    private SpanningCells spanning = SpanningCells.NONE;
+
     // The row being read.
+    private int spanningInRow;
     private long line;
     private int fields;
     private int fieldsThroughLastValue;
@@ -84,6 +96,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     protected void beginRecord(long lineInPiece) {
       line = piece.firstLine() + lineInPiece - 1;
       fields = 0;
+      spanningInRow = 0;
       if (!options.exported()) {
         repeats.beginRow();
       }
@@ -96,6 +109,9 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
       int column = fields++;
       if (!cell.set(buffer, offset, length, quoted).isBlank()) {
         fieldsThroughLastValue = fields;
+      }
+      if (quoted && piece.hasRowOfSeveralLines() && hasLineBreak(buffer, offset, length)) {
+        spanningInRow++;
       }
       if (format.padded() && !quoted) {
         cell.trim();
@@ -128,6 +144,9 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
       boolean rightWidth = fields >= columns.length && fieldsThroughLastValue <= columns.length;
       if (fieldsThroughLastValue > 0 && rightWidth && badCell == null) {
         lines.add(line);
+        if (spanningInRow > 0) {
+          spanning = spanning.plus(new SpanningCells(spanningInRow, file, line));
+        }
         return this;
       }
       if (fieldsThroughLastValue > 0 && !rightWidth) {
@@ -170,7 +189,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
 
     Batch toBatch() {
       repeats.finish();
-      return Batch.finish(parsers, columns, lines.elements(), lines.size());
+      return Batch.finish(parsers, columns, lines.elements(), lines.size(), spanning);
     }
   }
 }

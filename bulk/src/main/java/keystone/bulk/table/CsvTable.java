@@ -36,6 +36,14 @@ final class CsvTable implements Table {
       return hasSameNames(row) || hasField(row, ID_COLUMN);
     }
 
+    boolean isRepeatedIn(String record, ReadOptions options) {
+      try {
+        return hasSameNames(headingsIn(record, delimiter, options));
+      } catch (CsvParseException _) {
+        return false;
+      }
+    }
+
     /** In any order and letter case. */
     boolean hasSameNames(List<String> row) {
       return names(row).equals(names(header));
@@ -95,6 +103,7 @@ final class CsvTable implements Table {
   private final RecordCutter cutter;
   private long line = 1;
   private @Nullable Character namedDelimiter;
+  private long lineOfNamedDelimiter;
 
   CsvTable(Path path, boolean gzipped, ReadOptions options, @Nullable Format earlier)
       throws IOException {
@@ -131,6 +140,8 @@ final class CsvTable implements Table {
         if (line > headerLine + 1) {
           DoubtfulRecord.requireOneHeader(first, format, options, name, headerLine);
         }
+      } else if (namedDelimiter != null) {
+        throw Preambles.noHeaderAfter(name, lineOfNamedDelimiter);
       } else {
         format = earlier;
       }
@@ -216,6 +227,7 @@ final class CsvTable implements Table {
       text.reset();
       if (first.toString().matches(NAMES_DELIMITER)) {
         namedDelimiter = first.charAt(first.indexOf("=") + 1);
+        lineOfNamedDelimiter = line;
       }
       String record =
           Objects.requireNonNullElse(
@@ -286,18 +298,22 @@ final class CsvTable implements Table {
       return List.of();
     }
     try {
-      return CsvReader.builder()
-          .fieldSeparator(separator)
-          .quoteCharacter(options.quote())
-          .trimWhitespacesAroundQuotes(true)
-          .ofSingleCsvRecord(headerLine)
-          .getFields()
-          .stream()
-          .map(Cell::asHeading)
-          .toList();
+      return headingsIn(headerLine, separator, options);
     } catch (CsvParseException e) {
       throw new BulkException(name + ", line " + line + ": " + CsvChunk.causeOf(e), e);
     }
+  }
+
+  private static List<String> headingsIn(String record, char separator, ReadOptions options) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .quoteCharacter(options.quote())
+        .trimWhitespacesAroundQuotes(true)
+        .ofSingleCsvRecord(record)
+        .getFields()
+        .stream()
+        .map(Cell::asHeading)
+        .toList();
   }
 
   private BulkException explain(Exception failure) {

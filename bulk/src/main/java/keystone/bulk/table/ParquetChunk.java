@@ -44,6 +44,6 @@ record ParquetChunk(
         }
       }
     }
-    return Batch.finish(parsers, columns, lines, size);
+    return Batch.finish(parsers, columns, lines, size, SpanningCells.NONE);
   }
 }

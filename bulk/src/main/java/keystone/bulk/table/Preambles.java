@@ -13,7 +13,8 @@ import keystone.bulk.BulkException;
 
 /**
  * What programs put before a file's text: a byte-order mark, or Excel's line that names the
- * delimiter. Where files were joined, any record may start with them.
+ * delimiter. Where files were joined, any record may start with them. Such a line could be a row
+ * too, so a header must follow it.
  */
 final class Preambles {
   static final char MARK = '\uFEFF';
@@ -21,6 +22,7 @@ final class Preambles {
   private static final byte[] MARK_OF_UTF_8 = String.valueOf(MARK).getBytes(UTF_8);
 
   private final String file;
+  private final CsvTable.Format format;
   private final ReadOptions options;
   private final char[] markOfUtf8AsRead;
   private final Pattern delimiterLine;
@@ -28,13 +30,18 @@ final class Preambles {
   /** The start and the end of each, in order. */
   private final IntArrayList found = new IntArrayList();
 
-  Preambles(String file, char delimiter, ReadOptions options) {
+  /** The line that names the delimiter and has yet to be followed by a header, or 0. */
+  private long lineAwaitingHeader;
+
+  Preambles(String file, CsvTable.Format format, ReadOptions options) {
+    this.format = format;
     this.file = file;
     this.options = options;
     markOfUtf8AsRead = new String(MARK_OF_UTF_8, options.encoding()).toCharArray();
     delimiterLine =
         Pattern.compile(
-            "(\"?)(?i:sep)=%1$s\\1(?:%1$s)*+".formatted(Pattern.quote(String.valueOf(delimiter))));
+            "(\"?)(?i:sep)=%1$s\\1(?:%1$s)*+"
+                .formatted(Pattern.quote(String.valueOf(format.delimiter()))));
   }
 
   /** Refuses bytes that say that they are UTF-8, if they are to be read as something else. */
@@ -67,12 +74,39 @@ final class Preambles {
     int to = chars[end - 1] == '\r' ? end - 1 : end;
     boolean mayNameIt = to - from > 4 && (chars[from + 3] == '=' || chars[from + 4] == '=');
     if (mayNameIt && delimiterLine.matcher(CharBuffer.wrap(chars, from, to - from)).matches()) {
+      finish();
+      lineAwaitingHeader = line;
       from = to;
+    } else if (lineAwaitingHeader > 0) {
+      expectHeader(new String(chars, from, Math.max(0, to - from)));
     }
     if (from > start) {
       found.add(start);
       found.add(from);
     }
+  }
+
+  /** Call it after the last record. */
+  void finish() {
+    if (lineAwaitingHeader > 0) {
+      throw noHeaderAfter(file, lineAwaitingHeader);
+    }
+  }
+
+  static BulkException noHeaderAfter(String file, long line) {
+    return new BulkException(
+        "%s, line %d: cannot tell whether this line names the delimiter or is a row, since no header follows it. Remove it, or if it is a row, put its first cell in quotes"
+            .formatted(file, line));
+  }
+
+  private void expectHeader(String record) {
+    if (record.chars().allMatch(c -> c <= ' ' || c == format.delimiter())) {
+      return;
+    }
+    if (!format.isRepeatedIn(record, options)) {
+      finish();
+    }
+    lineAwaitingHeader = 0;
   }
 
   /** Closes up the text over those that it has found, and returns the new length. */

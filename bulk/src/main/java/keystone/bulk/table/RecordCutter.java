@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordCutter {
   /** Whole records, the first of which starts on the given line of the file. */
-  record Piece(char[] chars, int length, long firstLine) {}
+  record Piece(char[] chars, int length, long firstLine, boolean hasRowOfSeveralLines) {}
 
   private final String file;
   private final Reader reader;
@@ -31,6 +31,7 @@ final class RecordCutter {
   private int linesBeforeCut;
   private int lines;
   private int openQuoteLine;
+  private boolean hasRowOfSeveralLines;
 
   RecordCutter(
       String file, Reader reader, CsvTable.Format format, long firstLine, ReadOptions options) {
@@ -39,7 +40,7 @@ final class RecordCutter {
     this.reader = reader;
     this.format = format;
     this.line = firstLine;
-    this.preambles = new Preambles(file, format.delimiter(), options);
+    this.preambles = new Preambles(file, format, options);
   }
 
   @Nullable Piece next() throws IOException {
@@ -60,9 +61,11 @@ final class RecordCutter {
     }
     if (ended) {
       endRecord(length, lines > linesBeforeCut);
+      preambles.finish();
     }
     int pieceLength = ended ? length : cut;
-    Piece piece = new Piece(buffer, preambles.removeFrom(buffer, pieceLength), line);
+    Piece piece =
+        new Piece(buffer, preambles.removeFrom(buffer, pieceLength), line, hasRowOfSeveralLines);
     length -= pieceLength;
     line += linesBeforeCut;
     buffer = new char[ended ? 0 : Math.max(Table.CHUNK_CHARS, length)];
@@ -100,6 +103,7 @@ final class RecordCutter {
     linesBeforeCut = 0;
     lines = 0;
     openQuoteLine = -1;
+    hasRowOfSeveralLines = false;
     preambles.clear();
     for (int at = 0, end = length; at < end; at++) {
       char c = chars[at];
@@ -127,6 +131,7 @@ final class RecordCutter {
   private void endRecord(int end, boolean hasSeveralLines) {
     preambles.lookAt(buffer, cut, end, line + linesBeforeCut);
     if (hasSeveralLines) {
+      hasRowOfSeveralLines = true;
       DoubtfulRecord.requireOneRow(
           CharBuffer.wrap(buffer, cut, end - cut), format, options, file, line + linesBeforeCut);
     }
