@@ -35,7 +35,7 @@ serviceAccountAnnotations: {}
 # More options for every JVM.
 javaOptions: ""
 
-# Each role's cores and memory are both its request and its limit, since threads and heaps follow the limits.
+# Each role's cores are its request, and its threads follow them. Its memory is both its request and its limit.
 directory:
   cores: 2
   memory: 2Gi

@@ -20,12 +20,15 @@ name: {{ last . }}
 {{ include "keystone.container" $chart }}
 resources:
   requests: {cpu: {{ $own.cores | quote }}, memory: {{ $own.memory | quote }}}
-  limits: {cpu: {{ $own.cores | quote }}, memory: {{ $own.memory | quote }}}
+  # A spent limit on CPU stops every thread until the next period, and compiling on spare cores would spend it.
+  limits: {memory: {{ $own.memory | quote }}}
 env:
   - name: POD_NAME
     valueFrom: {fieldRef: {fieldPath: metadata.name}}
+  - name: CORES
+    valueFrom: {resourceFieldRef: {resource: requests.cpu}}
   - name: KEYSTONE_JAVA_OPTIONS
-    value: {{ print "-XX:MaxRAMPercentage=70 " $chart.Values.javaOptions | trim | quote }}
+    value: {{ print "-XX:MaxRAMPercentage=70 -XX:ActiveProcessorCount=$(CORES) " $chart.Values.javaOptions | trim | quote }}
 ports:
   - {name: monitor, containerPort: 7800}
 startupProbe:
@@ -33,10 +36,13 @@ startupProbe:
   periodSeconds: 2
   timeoutSeconds: 6
   failureThreshold: 300
+  # A process that hangs cannot hand over its work, so it is not given the pod's grace period.
+  terminationGracePeriodSeconds: 5
 livenessProbe:
   httpGet: {scheme: HTTPS, port: 7800, path: /health}
   timeoutSeconds: 6
   failureThreshold: 6
+  terminationGracePeriodSeconds: 5
 readinessProbe:
   httpGet: {scheme: HTTPS, port: 7800, path: /ready}
   periodSeconds: 2
@@ -80,6 +86,10 @@ volumeClaimTemplates:
 topologySpreadConstraints:
   - topologyKey: {{ (first .).Values.zoneLabel }}
     maxSkew: 1
+    {{- if eq (last .) "directory" }}
+    # Or a zone that has no machine yet would not count, and two members' volumes could lie in one zone for good.
+    minDomains: 3
+    {{- end }}
     whenUnsatisfiable: {{ eq (last .) "proxy" | ternary "ScheduleAnyway" "DoNotSchedule" }}
     labelSelector:
       matchLabels: {{- include "keystone.labels" . | nindent 8 }}

@@ -79,9 +79,13 @@ final class LocalPods implements AutoCloseable {
     }
     Map<String, String> environment = builder.environment();
     for (EnvVar variable : container.getEnv()) {
-      String value = valueOf(variable, name);
+      String value = valueOf(variable, name, container);
+      for (Map.Entry<String, String> earlier : environment.entrySet()) {
+        value = value.replace("$(" + earlier.getKey() + ")", earlier.getValue());
+      }
       environment.put(variable.getName(), value);
-      builder.command().replaceAll(word -> word.replace("$(" + variable.getName() + ")", value));
+      String expanded = value;
+      builder.command().replaceAll(word -> word.replace("$(" + variable.getName() + ")", expanded));
     }
     StringBuilder options = new StringBuilder(" " + dnsOption());
     container
@@ -114,9 +118,12 @@ final class LocalPods implements AutoCloseable {
     }
   }
 
-  private String valueOf(EnvVar variable, String pod) throws IOException {
+  private String valueOf(EnvVar variable, String pod, Container container) throws IOException {
     if (variable.getValueFrom() == null) {
       return variable.getValue();
+    }
+    if (variable.getValueFrom().getResourceFieldRef() != null) {
+      return container.getResources().getRequests().get("cpu").getAmount();
     }
     SecretKeySelector key = variable.getValueFrom().getSecretKeyRef();
     return key == null ? pod : Files.readString(secret(key.getName()).resolve(key.getKey()));
