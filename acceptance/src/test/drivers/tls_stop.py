@@ -8,7 +8,7 @@ import time
 import neo4j
 from proxies import await_both_proxies, end
 
-uri, authority, pid, ending = sys.argv[1:]
+uri, authority, pid, ending, transaction = sys.argv[1:]
 TABLE_EXPIRY_SECONDS = 6
 
 os.environ["SSL_CERT_FILE"] = authority
@@ -18,7 +18,10 @@ with neo4j.GraphDatabase.driver(uri) as driver:
     time.sleep(TABLE_EXPIRY_SECONDS)
     try:
         with driver.session(database="neo4j") as session:
-            session.run("CREATE (:Payment)").consume()
+            if transaction == "managed":
+                session.execute_write(lambda tx: tx.run("CREATE (:Payment)").consume())
+            else:
+                session.run("CREATE (:Payment)").consume()
         print("ok")
     except (neo4j.exceptions.ServiceUnavailable, neo4j.exceptions.SessionExpired) as error:
         print(error)

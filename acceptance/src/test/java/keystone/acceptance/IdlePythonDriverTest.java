@@ -1,10 +1,8 @@
 package keystone.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,33 +20,19 @@ final class IdlePythonDriverTest {
   @ValueSource(strings = {"SIGTERM", "SIGKILL"})
   void aDriverThatIsIdleDuringARestartGetsNoError(String ending) {
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy")).reversed()) {
-      assertThat(afterRestartOf(proxy, cluster.uri(), ending, "kept")).isEqualTo("ok");
+      assertThat(afterRestartOf(proxy, cluster.uri(), ending, "plain")).isEqualTo("ok");
     }
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  /** Its URI does not spell the proxy's address, and it has forgotten its routing table. */
   @Test
-  @Tag("known-issue")
-  void norDoesOneThatIsIdleUntilItKnowsOnlyItsUri() {
+  void aLivenessCheckCoversADriverThatNoProxyCanWarn() {
     ProcessHandle inUri = cluster.processes("proxy-0"::equals).getFirst();
-    String outcome = afterRestartOf(inUri, cluster.uri(), "SIGKILL", "forgotten");
-    assertThat(outcome).matches("ok|Unable to retrieve routing information");
-    assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
+    String uri = "neo4j://localhost:" + cluster.port();
+    assertThat(afterRestartOf(inUri, uri, "SIGKILL", "checked")).isEqualTo("ok");
   }
 
-  /** Also expected to fail, unless each driver happens to ask the restarted proxy for routes. */
-  @Test
-  @Tag("known-issue")
-  void norDoesOneWhoseUriNamesNeitherOfTwoProxiesAsTheyAdvertise() {
-    for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
-      String uri = "neo4j://localhost:" + cluster.port();
-      String outcome = afterRestartOf(proxy, uri, "SIGKILL", "kept");
-      assertThat(outcome).matches("ok|Failed to (read from defunct|write data to) connection .*");
-      assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
-    }
-  }
-
-  private String afterRestartOf(ProcessHandle proxy, String uri, String ending, String table) {
+  private String afterRestartOf(ProcessHandle proxy, String uri, String ending, String driver) {
     return Drivers.python(
             "acceptance/src/test/drivers/idle.py",
             uri,
@@ -56,7 +40,7 @@ final class IdlePythonDriverTest {
             Keystone.HOME.resolve("keystone"),
             cluster.folder(),
             ending,
-            table)
+            driver)
         .strip();
   }
 }

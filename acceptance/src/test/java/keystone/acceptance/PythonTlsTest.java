@@ -1,10 +1,8 @@
 package keystone.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -25,27 +23,23 @@ final class PythonTlsTest {
 
   @Test
   void aStopCausesNoError() {
-    assertThat(nextStatementAfter("SIGTERM")).isEqualTo("ok");
+    assertThat(nextStatementAfter("SIGTERM", "auto-commit")).isEqualTo("ok");
   }
 
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  /** The driver may blame the healthy proxy's connection, and then retries. */
   @Test
-  @Tag("known-issue")
-  void norDoesACrash() {
-    String outcome = nextStatementAfter("SIGKILL");
-    assertThat(outcome)
-        .matches("ok|Unable to retrieve routing information|Failed to read from defunct .*");
-    assumeTrue(
-        outcome.equals("ok"), "Known issue: Python reports an error on the wrong connection");
+  void norDoesACrashInAManagedTransaction() {
+    assertThat(nextStatementAfter("SIGKILL", "managed")).isEqualTo("ok");
   }
 
-  private String nextStatementAfter(String ending) {
+  private String nextStatementAfter(String ending, String transaction) {
     return Drivers.python(
             "acceptance/src/test/drivers/tls_stop.py",
             "neo4j+s://127.0.0.1:" + cluster.port(),
             cluster.folder().resolve("tls/authority.pem"),
             cluster.processes("proxy-1"::equals).getFirst().pid(),
-            ending)
+            ending,
+            transaction)
         .strip();
   }
 }

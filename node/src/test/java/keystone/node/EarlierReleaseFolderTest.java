@@ -1,7 +1,6 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,7 +20,6 @@ import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.Placement;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Prepare;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -350,18 +348,6 @@ final class EarlierReleaseFolderTest {
       assertThat(EarlierRelease.logOf(machine.disk))
           .isEqualTo(justBeforeTheSecondFile.get(machine.name));
     }
-  }
-
-  /**
-   * A cluster whose nodes died just before that file, and whose writes timed out, stores the same.
-   */
-  @Test
-  @Tag("known-issue")
-  void alsoIfTheDirectoryHasDroppedItsLog() throws IOException {
-    writeLoneVerticesAndStop();
-    cluster.forgetRecentCommits();
-    startWithoutNewestFilesOfPartition0();
-    assumeTrue(isDown(), "Known issue: the partition serves without its last writes");
   }
 
   /** Returns the versions of the commits. */

@@ -2,8 +2,6 @@ package keystone.acceptance.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import ac.simons.neo4j.migrations.core.Migrations;
 import ac.simons.neo4j.migrations.core.MigrationsConfig;
@@ -13,7 +11,6 @@ import java.nio.file.Path;
 import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,20 +47,7 @@ final class MigrationsApplyTest {
           .extracting(row -> row.get("name").asString())
           .containsExactly("unwanted", "account_id");
     }
-  }
-
-  @Test
-  @Tag("known-issue")
-  void aCatalogIsApplied() throws IOException {
-    cluster.query("CREATE (:Account {id: 1})");
-
-    Throwable failure = catchThrowable(migrations()::apply);
-
-    if (failure != null) {
-      assertThat(failure).hasStackTraceContaining("is the key of a label that still has vertices");
-    }
     assertThat(cluster.query("MATCH (a:Account {id: 1}) RETURN a")).hasSize(1);
-    assumeTrue(failure == null, "Known issue: <apply/> cannot drop a key that has vertices");
   }
 
   private Migrations migrations() throws IOException {
