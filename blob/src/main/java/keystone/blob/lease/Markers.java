@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -24,7 +25,7 @@ public final class Markers {
   static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
 
   private static final Pattern RECORD_NAME =
-      Pattern.compile(".*/claim-\\d+-(?:tenure-)?(\\d{1,9})(?:-\\d+)?");
+      Pattern.compile(".*/claim-\\d+-(?:tenure-)?(\\d{1,9})(?:-(\\d{1,18}))?");
 
   private final List<Endpoint> endpoints;
   private final long clusterId;
@@ -64,15 +65,28 @@ public final class Markers {
    * marker that is lost, or that a late write has set back, does not show it.
    */
   public CompletableFuture<Integer> latestOwnerEpoch() {
+    return records()
+        .thenApply(
+            names -> names.mapToInt(name -> Integer.parseInt(name.group(1))).max().orElse(0));
+  }
+
+  /** Whether any renewal record of that owner epoch, or of a later one, has a higher serial. */
+  public CompletableFuture<Boolean> hasRenewalBeyond(OwnerRecord ownerRecord) {
+    return records()
+        .thenApply(names ->
+            names.anyMatch(name ->
+                Integer.parseInt(name.group(1)) >= ownerRecord.ownerEpoch()
+                    && name.group(2) != null
+                    && Long.parseLong(name.group(2)) > ownerRecord.serial()));
+  }
+
+  private CompletableFuture<Stream<Matcher>> records() {
     return onEach(position -> store(position).list(markerName(position) + "-"))
         .thenApply(listings ->
             listings.stream()
                 .flatMap(List::stream)
                 .map(object -> RECORD_NAME.matcher(object.name()))
-                .filter(Matcher::matches)
-                .mapToInt(name -> Integer.parseInt(name.group(1)))
-                .max()
-                .orElse(0));
+                .filter(Matcher::matches));
   }
 
   /**

@@ -1,11 +1,12 @@
 package keystone.bulk.backup;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
@@ -27,6 +28,7 @@ import keystone.store.history.UnfinishedRestores;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.history.HistoryCommand;
 
 /**
@@ -43,7 +45,8 @@ public final class HistoryRestore implements AutoCloseable {
 
   /** Stops another cluster from changing the bucket, and returns once it has (B5). */
   public interface Takeover {
-    void from(long cluster);
+    /** Returns the owner record that it has written. */
+    OwnerRecord from(long cluster);
   }
 
   /**
@@ -142,16 +145,20 @@ public final class HistoryRestore implements AutoCloseable {
       readThroughIfBackup(first);
     }
     RestorePoint point = first;
-    List<Long> family = new ArrayList<>();
+    Map<Long, OwnerRecord> family = new ConcurrentHashMap<>();
     while (true) {
       List<Long> more =
-          sharersOf(point).stream().filter(each -> each != own && !family.contains(each)).toList();
+          sharersOf(point).stream()
+              .filter(each -> each != own && !family.containsKey(each))
+              .toList();
       if (more.isEmpty()) {
         break;
       }
       new Workers(more.size(), progress)
-          .forEach("Taking the bucket over", more.size(), (_, at) -> takeover.from(more.get(at)));
-      family.addAll(more);
+          .forEach(
+              "Taking the bucket over",
+              more.size(),
+              (_, at) -> family.put(more.get(at), takeover.from(more.get(at))));
       // Until now they could add epochs and backups, and remove them.
       point = find(own);
     }
@@ -188,19 +195,37 @@ public final class HistoryRestore implements AutoCloseable {
         segments);
   }
 
-  /** Each of two restores writes before it reads, so at least one sees the other (K14). */
-  private void recordAsHeir(long own, List<Long> takenOver) {
+  /**
+   * A rival restore (K14) and a take-bucket (K15) also write before they read, so of two at least
+   * one sees the other.
+   */
+  private void recordAsHeir(long own, Map<Long, OwnerRecord> takenOver) {
     List<String> records =
-        takenOver.stream().map(earlier -> HistoryLayout.heir(own, earlier)).toList();
+        takenOver.keySet().stream().map(earlier -> HistoryLayout.heir(own, earlier)).toList();
     records.forEach(name -> Adoption.mark(source, name));
-    for (long other : onFiber(() -> new StoredHistory(source).family(own))) {
-      if (other != own && !takenOver.contains(other)) {
-        records.forEach(name -> Copies.await(source.delete(name)));
-        throw new BulkException(
-            "another restore in place has meanwhile given that graph to the cluster %016x. Use that cluster if its restore has succeeded. Running this command again may take the bucket from it."
-                .formatted(other));
-      }
+    Optional<String> objection = findRival(own, takenOver);
+    if (objection.isPresent()) {
+      records.forEach(name -> Copies.await(source.delete(name)));
+      throw new BulkException(objection.get());
     }
+  }
+
+  private Optional<String> findRival(long own, Map<Long, OwnerRecord> takenOver) {
+    return onFiber(() -> new StoredHistory(source).family(own)).stream()
+        .filter(other -> other != own && !takenOver.containsKey(other))
+        .findFirst()
+        .map(
+            "another restore in place has meanwhile given that graph to the cluster %016x. Use that cluster if its restore has succeeded. Running this command again may take the bucket from it."
+                ::formatted)
+        .or(() ->
+            takenOver.entrySet().stream()
+                .filter(taken ->
+                    Copies.await(
+                        new Markers(source, taken.getKey()).hasRenewalBeyond(taken.getValue())))
+                .findFirst()
+                .map(taken ->
+                    "the cluster %016x has taken the bucket back meanwhile. Running this command again takes it once more."
+                        .formatted(taken.getKey())));
   }
 
   private static void inherit(ClusterSession session, List<Long> clusters) {

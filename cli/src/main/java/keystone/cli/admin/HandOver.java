@@ -1,15 +1,14 @@
 package keystone.cli.admin;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
-import keystone.blob.lease.Marker;
 import keystone.blob.lease.Markers;
 import keystone.blob.lease.Standing;
+import keystone.bulk.BulkException;
+import keystone.bulk.cluster.BucketTakeover;
 import keystone.cli.CommandFailure;
 import keystone.directory.client.AdminClient;
 import keystone.node.replica.NodeSettings;
@@ -20,13 +19,12 @@ import keystone.wire.directory.OwnerRecord;
 /** Makes a bucket the given cluster's, whichever copy of that cluster has it now (B5). */
 public final class HandOver {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_ATTEMPTS = 5;
 
   private final Consumer<AdminCommand> directory;
   private final BlobStore blobs;
   private final OwnerRecord ownerRecord;
   private final Supplier<OwnerRecord> latest;
-  private final Markers markers;
+  private final long clusterId;
 
   public HandOver(AdminClient admin, BlobStore blobs) {
     this(admin.status(REPLY_TIMEOUT).join().image(), admin, blobs);
@@ -56,21 +54,15 @@ public final class HandOver {
     this.directory = directory;
     this.blobs = blobs;
     this.ownerRecord = ownerRecord;
-    this.markers = new Markers(new PatientStore(blobs), clusterId);
+    this.clusterId = clusterId;
   }
 
   /**
-   * Takes the bucket from a cluster for good, on behalf of another that is restored in its place
-   * (K8).
+   * Takes the bucket from a cluster, on behalf of another that is restored in its place (K8).
+   * Returns what the markers then say.
    */
-  public static void retire(long clusterId, OwnerRecord ofHeir, BlobStore blobs) {
-    try {
-      new HandOver(clusterId, ofHeir, _ -> {}, blobs)
-          .run(true, NodeSettings.withMemory(0).bucketLease());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new CommandFailure("interrupted", e);
-    }
+  public static OwnerRecord retire(long clusterId, OwnerRecord ofHeir, BlobStore blobs) {
+    return takeover(blobs, clusterId, NodeSettings.withMemory(0).bucketLease()).forHeir(ofHeir);
   }
 
   /**
@@ -78,9 +70,9 @@ public final class HandOver {
    *
    * @return why that cannot be told yet, if so
    */
-  public Optional<String> followMove() throws InterruptedException {
+  public Optional<String> followMove() {
     OwnerRecord asHolder = ownerRecord.locatedAt(ownerRecord.holder());
-    Standing standing = markers.judge(asHolder).join();
+    Standing standing = new Markers(new PatientStore(blobs), clusterId).judge(asHolder).join();
     Standing.Kind kind = standing.kind();
     if (kind == Standing.Kind.UNKNOWN || kind == Standing.Kind.MOSTLY_OURS) {
       return Optional.of(standing.reason());
@@ -97,40 +89,28 @@ public final class HandOver {
    * @param unmarkedToo whether to take a bucket that shows no sign of being this cluster's
    * @param notice how long the other copy may go on writing after the markers have changed
    */
-  public void run(boolean unmarkedToo, Duration notice) throws InterruptedException {
-    var _ = markers.recognizeEndpoints().join();
-    List<Optional<Marker>> found = markers.read().join();
-    int ownerEpoch = Math.max(ownerRecord.ownerEpoch(), markers.latestOwnerEpoch().join());
-    for (int position = 0; position < found.size(); position++) {
-      Optional<Marker> marker = found.get(position);
-      if (!unmarkedToo && marker.filter(one -> one.endpoints() == found.size()).isEmpty()) {
-        throw new CommandFailure(
-            blobs.endpoints().get(position)
-                + " lacks this cluster's marker. Check --blob-bucket, and the list and order of"
-                + " --blob-endpoint. If they are right and the marker is lost, add --unmarked");
-      }
-      ownerEpoch =
-          Math.max(ownerEpoch, marker.map(one -> one.ownerRecord().ownerEpoch()).orElse(0));
+  public void run(boolean unmarkedToo, Duration notice) {
+    OwnerRecord taken;
+    try {
+      taken =
+          takeover(blobs, clusterId, notice).forCopy(ownerRecord.ownerEpoch(), latest, unmarkedToo);
+    } catch (BulkException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
-    int nextEpoch = ownerEpoch + 1;
-    long token = ThreadLocalRandom.current().nextLong();
-    mark(() -> latest.get().takenOver(nextEpoch, token), notice);
-    directory.accept(new AdminCommand.TakeBucket(nextEpoch, token));
+    directory.accept(new AdminCommand.TakeBucket(taken.ownerEpoch(), taken.token()));
   }
 
-  /**
-   * The other copy may be in the middle of a renewal, and write its own marker once more. This
-   * cluster may also go on renewing until the markers arrive, which must not then look like those
-   * of an old copy.
-   */
-  private void mark(Supplier<OwnerRecord> next, Duration notice) throws InterruptedException {
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      markers.write(next.get()).join();
-      Thread.sleep(notice);
-      if (markers.judge(next.get()).join().permitsWrites()) {
-        return;
-      }
-    }
-    throw new CommandFailure("the bucket's markers do not stay as they are written");
+  private static BucketTakeover takeover(BlobStore blobs, long clusterId, Duration notice) {
+    return new BucketTakeover(
+        new PatientStore(blobs),
+        clusterId,
+        () -> {
+          try {
+            Thread.sleep(notice);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandFailure("interrupted", e);
+          }
+        });
   }
 }

@@ -36,7 +36,7 @@ final class TakeBucketCommand implements Callable<Integer> {
   private boolean unmarked;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() {
     try (NettyLoop loop = new NettyLoop("admin");
         BlobStore blobs = CommandBlobs.forUploading(blob.settings(target.blobEndpoints()))) {
       AdminClient admin = new AdminClient(loop, new NettyNetwork(loop), target.directory());

@@ -82,7 +82,7 @@ final class Health implements AutoCloseable {
    *
    * @return why it cannot be told yet whether that is so
    */
-  Optional<String> followPorts(Layout layout) throws InterruptedException {
+  Optional<String> followPorts(Layout layout) {
     ClusterStatus status = status().orElse(null);
     if (status == null) {
       return Optional.of("the directory does not answer");

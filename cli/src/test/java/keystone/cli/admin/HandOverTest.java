@@ -1,7 +1,9 @@
 package keystone.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -9,15 +11,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
+import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.lease.Markers;
 import keystone.blob.lease.Standing;
+import keystone.store.history.HistoryLayout;
 import keystone.wire.Address;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.OwnerRecord;
@@ -33,7 +38,7 @@ final class HandOverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void ifTheMarkerIsLost(int ownerEpochs) throws InterruptedException {
+  void ifTheMarkerIsLost(int ownerEpochs) {
     OwnerRecord holder = handedOver(ownerEpochs);
     bucket.delete("0000000000000007/claim-0").join();
 
@@ -42,7 +47,7 @@ final class HandOverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void ifALateWriteHasSetTheMarkerBack(int ownerEpochs) throws InterruptedException {
+  void ifALateWriteHasSetTheMarkerBack(int ownerEpochs) {
     OwnerRecord holder = handedOver(ownerEpochs);
     markers.write(original).join();
 
@@ -50,7 +55,7 @@ final class HandOverTest {
   }
 
   @Test
-  void aMoveIsFollowedOnceTheBucketAnswers() throws InterruptedException {
+  void aMoveIsFollowedOnceTheBucketAnswers() {
     markers.write(original).join();
     OwnerRecord moved = at("copy", original);
     List<AdminCommand> commands = new ArrayList<>();
@@ -65,7 +70,7 @@ final class HandOverTest {
   }
 
   @Test
-  void renewalsBeforeASlowCommandsMarkersDoNotOutdateThem() throws InterruptedException {
+  void renewalsBeforeASlowCommandsMarkersDoNotOutdateThem() {
     OwnerRecord renewed = original.renewed(1, 2).renewed(2, 3);
     markers.write(renewed).join();
     Iterator<OwnerRecord> answers = Stream.iterate(original, _ -> renewed).iterator();
@@ -84,7 +89,7 @@ final class HandOverTest {
   }
 
   @Test
-  void anEndpointThatThrottlesSevenInTenIsWaitedFor() throws InterruptedException {
+  void anEndpointThatThrottlesSevenInTenIsWaitedFor() {
     markers.write(original).join();
     AtomicInteger reads = new AtomicInteger();
     BlobStore throttling =
@@ -93,6 +98,43 @@ final class HandOverTest {
     new HandOver(7, at("taker", original), _ -> {}, throttling).run(false, Duration.ZERO);
 
     assertThat(markers.judge(original).join().kind()).isEqualTo(Standing.Kind.HANDED_OVER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterThatHasAnHeirIsRefusedAndWritesNothing(boolean unmarked) {
+    markers.write(original).join();
+    recordHeir();
+    List<String> before = List.copyOf(bucket.names());
+    List<AdminCommand> commands = new ArrayList<>();
+
+    assertThatThrownBy(
+            () -> new HandOver(7, original, commands::add, bucket).run(unmarked, Duration.ZERO))
+        .hasMessageContaining("0000000000000009");
+
+    assertThat(commands).isEmpty();
+    assertThat(bucket.names()).containsExactlyElementsOf(before);
+  }
+
+  @Test
+  void soIsOneThatGainsAnHeirWhileItsMarkersAreWritten() {
+    markers.write(original).join();
+    List<AdminCommand> commands = new ArrayList<>();
+    Supplier<OwnerRecord> latest =
+        () -> {
+          recordHeir();
+          return original;
+        };
+
+    assertThatThrownBy(() ->
+            new HandOver(7, original, latest, commands::add, bucket).run(false, Duration.ZERO))
+        .hasMessageContaining("0000000000000009");
+
+    assertThat(commands).isEmpty();
+  }
+
+  private void recordHeir() {
+    bucket.put(HistoryLayout.heir(9, 7), ByteBuffer.allocate(1), Priority.DURABILITY).join();
   }
 
   private BlobStore failingReads(BlobException.Kind kind, BooleanSupplier fails) {
@@ -121,8 +163,7 @@ final class HandOverTest {
     return holder;
   }
 
-  private void assertIsStoppedByAnotherCopy(OwnerRecord holder, boolean unmarked)
-      throws InterruptedException {
+  private void assertIsStoppedByAnotherCopy(OwnerRecord holder, boolean unmarked) {
     new HandOver(7, at("taker", original), _ -> {}, bucket).run(unmarked, Duration.ZERO);
 
     assertThat(markers.judge(holder).join().kind()).isEqualTo(Standing.Kind.HANDED_OVER);

@@ -15,7 +15,9 @@ import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.lease.Markers;
 import keystone.bulk.backup.PointChoice;
+import keystone.bulk.cluster.ClusterSession;
 import keystone.model.VertexId;
 import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.CatalogLock;
@@ -24,6 +26,7 @@ import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -355,6 +358,45 @@ final class RestoreTest {
     target.restoreByCopy(view, latest);
 
     assertThat(target.run(NAMES)).containsExactlyInAnyOrder("Ada", "Grace");
+  }
+
+  @Test
+  void noClusterOfAChainTakesTheBucketBack() {
+    target.restoreInPlace(bucket, latest);
+    awaitArchive();
+    Site last = new Site(estate, 3, bucket);
+    last.restoreInPlace(bucket, new PointChoice(Instant.MAX, null, target.id()));
+
+    for (Site retired : List.of(source, target)) {
+      assertThatThrownBy(retired::takeBucket).hasMessageContaining("%016x".formatted(last.id()));
+    }
+    last.takeBucket();
+    assertThat(last.missingObjects()).isEmpty();
+  }
+
+  @Test
+  void aRestoreInPlaceFailsIfItsSourceHasTakenTheBucketBackMeanwhile() {
+    BlobStore slow =
+        before("history/restores/.*/from-.*", () -> estate.meanwhile(source::markBucket));
+
+    assertThatThrownBy(() -> target.restoreInPlace(slow, latest))
+        .hasMessageContaining("has taken the bucket back");
+
+    assertThat(target.objectsInUse()).isEmpty();
+    assertThat(new StoredHistory(bucket).family(source.id())).containsOnly(source.id());
+  }
+
+  /** The source looks only for the owner epoch that follows its own. */
+  @Test
+  void aLateMarkerDoesNotGiveTheBucketBackWhateverTheHeirsOwnerEpoch() {
+    OwnerRecord ofSource = source.command(ClusterSession::ownerRecord);
+    target.takeBucket();
+    target.restoreInPlace(bucket, latest);
+
+    Markers markers = new Markers(bucket, source.id());
+    markers.write(ofSource).join();
+
+    assertThat(markers.judge(ofSource).join().permitsWrites()).isFalse();
   }
 
   private List<String> uploadsOfTarget() {

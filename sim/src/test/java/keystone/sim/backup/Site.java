@@ -13,15 +13,14 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.lease.Markers;
 import keystone.bulk.Progress;
 import keystone.bulk.backup.BucketBackup;
 import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PinnedGraph;
 import keystone.bulk.backup.PointChoice;
+import keystone.bulk.cluster.BucketTakeover;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
@@ -176,11 +175,22 @@ final class Site {
         view,
         choice,
         (restore, session) ->
-            restore.inPlace(session, other -> mark(session, other), false, now(session), false));
+            restore.inPlace(
+                session,
+                other -> takeover(session, other).forHeir(session.ownerRecord()),
+                false,
+                now(session),
+                false));
+  }
+
+  /** The part of {@link #takeBucket} that is done in the bucket. */
+  OwnerRecord markBucket() {
+    return command(
+        session -> takeover(session, id()).forCopy(ownerEpoch(), session::ownerRecord, false));
   }
 
   void takeBucket() {
-    OwnerRecord next = command(session -> mark(session, session.bucketLayout().clusterId()));
+    OwnerRecord next = markBucket();
     cluster.order(new AdminCommand.TakeBucket(next.ownerEpoch(), next.token()));
     until(() -> ownerEpoch() == next.ownerEpoch() && isWhole());
   }
@@ -250,19 +260,9 @@ final class Site {
         && scheduled.getLast().ownerEpoch() == ownerEpoch();
   }
 
-  /** Writes the markers of a takeover, and waits for the leases to end (B5). */
-  private OwnerRecord mark(ClusterSession session, long clusterId) {
-    Markers markers = new Markers(bucket, clusterId);
-    int ownerEpoch = markers.latestOwnerEpoch().join() + 1;
-    OwnerRecord first = session.ownerRecord();
-    boolean isOwn = clusterId == session.bucketLayout().clusterId();
-    Supplier<OwnerRecord> next =
-        () -> (isOwn ? session.ownerRecord() : first).takenOver(ownerEpoch, clusterId);
-    do {
-      markers.write(next.get()).join();
-      session.run(_ -> Fiber.sleep(SETTINGS.bucketLease().toNanos()));
-    } while (!markers.judge(next.get()).join().permitsWrites());
-    return next.get();
+  private BucketTakeover takeover(ClusterSession session, long clusterId) {
+    return new BucketTakeover(
+        bucket, clusterId, () -> session.run(_ -> Fiber.sleep(SETTINGS.bucketLease().toNanos())));
   }
 
   private void restore(
