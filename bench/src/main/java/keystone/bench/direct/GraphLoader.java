@@ -57,7 +57,7 @@ public final class GraphLoader {
           new ImportSummary(
               total(vertices.sum()), total(edges.sum()), 0, total(uploads.storedBytes()));
       progress.note("Attaching");
-      uploads.attach(() -> declareKeys(tokens, catalog));
+      uploads.complete().attach(() -> declareKeys(tokens, catalog));
       return summary;
     } catch (RuntimeException e) {
       crew.fail(e);

@@ -182,10 +182,10 @@ public final class Importer {
             crew.numbers(uploads.storedBytes()).sum());
     progress.update("Attaching", 0);
     workers.onEach(buckets::discard);
-    uploads.complete();
+    Uploads.Stored stored = uploads.complete();
     // The fence does not keep clients from taking a name.
     readings.restartIfAny(crew.leads() ? schema.publish() : Optional.empty());
-    uploads.attach(() ->
+    stored.attach(() ->
         labels
             .undeclaredKeys()
             .forEach((label, key) -> target.declareKey(names.label(label), names.property(key))));

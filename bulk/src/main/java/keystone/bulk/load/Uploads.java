@@ -86,23 +86,30 @@ public final class Uploads {
     }
   }
 
+  /** The whole crew's segments, once they are durable. There is no other way to attach any. */
+  public interface Stored {
+    /**
+     * Attaches them in one transaction. Every member calls.
+     *
+     * @param first run by the leader, just before the commit
+     */
+    void attach(Runnable first);
+  }
+
   /** Returns once the whole crew's segments are durable. Every member calls. */
-  public synchronized void complete() {
+  public synchronized Stored complete() {
     drain();
     throwIfFailed();
     target.requireStored(blobs, attachments);
     crew.exchange(new byte[0]);
+    List<Change> confirmed = List.copyOf(attachments);
+    return first -> attach(confirmed, first);
   }
 
-  /**
-   * Attaches the segments of the whole crew, which must be {@link #complete}. Every member calls.
-   *
-   * @param first run by the leader, just before the commit
-   */
-  public synchronized void attach(Runnable first) {
+  private void attach(List<Change> confirmed, Runnable first) {
     ByteWriter own = new ByteWriter();
     own.writeLevel(ActiveLevel.OF_THIS_PROCESS.number());
-    ChangeCodec.writeAll(own, attachments);
+    ChangeCodec.writeAll(own, confirmed);
     crew.conclude(
         own.toArray(),
         contributions -> {
