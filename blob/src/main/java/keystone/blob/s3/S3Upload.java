@@ -1,12 +1,16 @@
 package keystone.blob.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -34,7 +38,11 @@ final class S3Upload implements BlobUpload {
   private final boolean hasCrcs;
   private final CompletableFuture<String> uploadId;
   private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
+  private final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
   private long sizeBytes;
+
+  /** What a part holds of the object. */
+  private record Sent(long offset, int length, String crc) {}
 
   S3Upload(
       SdkCaller sdk,
@@ -67,8 +75,9 @@ final class S3Upload implements BlobUpload {
   public CompletableFuture<Void> write(ByteBuffer part) {
     int number = parts.size() + 1;
     ByteBuffer body = part.slice();
+    long offset = sizeBytes;
     sizeBytes += body.remaining();
-    parts.add(uploadId.thenComposeAsync(id -> send(id, number, body), sdk.starter()));
+    parts.add(uploadId.thenComposeAsync(id -> send(id, number, offset, body), sdk.starter()));
     return parts.getLast().thenRun(() -> {});
   }
 
@@ -91,15 +100,17 @@ final class S3Upload implements BlobUpload {
         .thenRun(() -> {});
   }
 
-  private CompletableFuture<CompletedPart> send(String id, int number, ByteBuffer body) {
-    String checksum = hasCrcs ? S3Dialect.Checksum.CRC32.of(body) : null;
+  private CompletableFuture<CompletedPart> send(
+      String id, int number, long offset, ByteBuffer body) {
+    String crc = S3Dialect.Checksum.CRC32.of(body);
+    sent.add(new Sent(offset, body.remaining(), crc));
     return partSender
         .apply(Exchange.part(name, id, number, body))
         .thenApply(tag ->
             CompletedPart.builder()
                 .partNumber(number)
                 .eTag(new String(tag, UTF_8))
-                .checksumCRC32(checksum)
+                .checksumCRC32(hasCrcs ? crc : null)
                 .build());
   }
 
@@ -139,14 +150,33 @@ final class S3Upload implements BlobUpload {
         .thenRun(() -> {});
   }
 
-  /** A completion whose answer was lost has ended the upload, so its repeat is refused. */
+  /**
+   * A completion whose answer was lost has ended the upload, so its repeat is refused. The name may
+   * also be that of an earlier object, so all of it is read back.
+   */
   private CompletableFuture<Void> unlessWhole(Throwable failure) {
-    return sizeBytes == 0
-        ? CompletableFuture.failedFuture(failure)
-        : store
-            .get(name, sizeBytes - 1, 1, Urgency.DURABILITY)
-            .thenRun(() -> {})
-            .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure));
+    CompletableFuture<Boolean> same = completedFuture(sizeBytes > 0);
+    for (Sent part : sent) {
+      same = same.thenCompose(soFar -> soFar ? isStored(part) : completedFuture(false));
+    }
+    return same.thenCompose(soFar -> soFar ? endsThere() : completedFuture(false))
+        .exceptionally(_ -> false)
+        .thenCompose(whole -> whole ? CompletableFuture.allOf() : failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> isStored(Sent part) {
+    return store
+        .get(name, part.offset, part.length, Urgency.DURABILITY)
+        .thenApplyAsync(
+            bytes -> S3Dialect.Checksum.CRC32.of(ByteBuffer.wrap(bytes)).equals(part.crc),
+            sdk.starter());
+  }
+
+  private CompletableFuture<Boolean> endsThere() {
+    return store
+        .get(name, sizeBytes, 1, Urgency.DURABILITY)
+        .handle((_, refusal) ->
+            refusal != null && BlobException.of(refusal).kind() == BlobException.Kind.TRUNCATED);
   }
 
   private <T> CompletableFuture<T> call(

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
@@ -95,8 +96,35 @@ class S3AnswersTest {
         request ->
             "uploadId=7".equals(request.uri().getQuery())
                 ? Answer.error(404, "NoSuchUpload")
-                : MockServer.asS3(request);
+                : holding("x", request);
     assertThat(upload()).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"y", "xy"})
+  void anEarlierObjectOfItsNameDoesNotPassForAnUpload(String earlier) {
+    s3.handler =
+        request ->
+            "uploadId=7".equals(request.uri().getQuery())
+                ? Answer.error(404, "NoSuchUpload")
+                : holding(earlier, request);
+    assertThat(upload())
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableOfType(ExecutionException.class);
+  }
+
+  /** Answers a read of one byte of an object. */
+  private static Answer holding(String object, Request request) {
+    if (!isRead(request)) {
+      return MockServer.asS3(request);
+    }
+    int at = request.header("Range").charAt("bytes=".length()) - '0';
+    return at < object.length()
+        ? new Answer(
+            206,
+            Map.of("Content-Range", "bytes %d-%d/%d".formatted(at, at, object.length())),
+            object.substring(at, at + 1))
+        : Answer.error(416, "InvalidRange");
   }
 
   @ParameterizedTest
