@@ -78,8 +78,9 @@ final class DrillsTest {
                   .succeeded()
                   .out())
           .contains("Backed up");
-      assertThat(cluster.run("backup", to, "--name=monday").succeeded().out())
-          .contains("0 B copied");
+      var repeat = cluster.run("backup", to, "--name=monday");
+      assertThat(repeat.exitCode()).isNotZero();
+      assertThat(repeat.err()).contains("already has");
       cluster.run("backup", to, "--keep=1").succeeded();
       assertThat(cluster.query("CALL keystone.checkpoints()").toString()).doesNotContain("backup");
       assertThat(wider.run("restore", "--to-checkpoint=backup:monday").err())

@@ -2,6 +2,7 @@ package keystone.bulk.backup;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,7 @@ import keystone.bulk.backup.BackupFile.Source;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
 import keystone.model.VertexHash;
+import keystone.model.io.Level;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Notice;
@@ -50,16 +52,25 @@ public final class BucketBackup {
   /**
    * How the backup stands.
    *
+   * @param time that of the graph, which is when the first run of its name began
    * @param missing how many objects other workers have yet to copy
    */
   public record Result(
-      String checkpoint, long version, long sizeBytes, long copiedBytes, long missing) {}
+      String checkpoint,
+      long version,
+      Instant time,
+      long sizeBytes,
+      long copiedBytes,
+      long missing) {}
 
   /** What a backup asks of its cluster. */
   interface Cluster {
     Mark mark();
 
     boolean includes(Mark mark);
+
+    /** The active format level. */
+    int level();
 
     /** Those that have not been dropped. */
     List<Checkpoint> checkpoints();
@@ -71,7 +82,11 @@ public final class BucketBackup {
   }
 
   private record Described(
-      String name, byte[] bytes, long version, SortedMap<String, Long> objects) {}
+      String name, byte[] bytes, long version, Instant time, SortedMap<String, Long> objects) {
+    Receipts receipts() {
+      return new Receipts(HistoryLayout.planOf(name));
+    }
+  }
 
   BucketBackup(Source source, Cluster cluster, BlobStore own, BlobStore target, Progress progress) {
     this.source = source;
@@ -112,11 +127,9 @@ public final class BucketBackup {
           .filter(each -> each.name().equals(checkpoint))
           .forEach(each -> cluster.drop(each.version(), checkpoint));
     } else if (contents.named(source.clusterId(), checkpoint).isPresent()) {
-      return finish(
-          checkpoint,
-          completed(contents, checkpoint).orElseThrow(BucketBackup::overtaken),
-          share,
-          keep);
+      Described earlier = completed(contents, checkpoint).orElseThrow(BucketBackup::overtaken);
+      requirePartIn(earlier, checkpoint, share, contents);
+      return finish(checkpoint, earlier, share, keep);
     }
     progress.update("Flushing", 0);
     Optional<Checkpoint> taken = cluster.take(checkpoint);
@@ -140,6 +153,27 @@ public final class BucketBackup {
     return finish(checkpoint, backup, share, keep);
   }
 
+  /**
+   * Throws unless a backup that was complete before this run began still needs it (K16). Otherwise
+   * the run was meant to make a new one.
+   */
+  private void requirePartIn(
+      Described complete, String checkpoint, Share share, BucketContents contents) {
+    boolean isLateWorker =
+        leavesReceipt(share) ? complete.receipts().await(share, contents) : share.workers > 1;
+    if (!isLateWorker
+        && cluster.checkpoints().stream()
+            .noneMatch(each -> each.is(complete.version, checkpoint))) {
+      throw new BulkException(
+          "the bucket already has the complete backup '%s', of %s. No new one was made. Give each backup a new --name, or none."
+              .formatted(checkpoint, complete.time));
+    }
+  }
+
+  private boolean leavesReceipt(Share share) {
+    return share.workers > 1 && Level.THIRD.isIn(cluster.level());
+  }
+
   /** Throws unless the cluster may add a backup to the bucket. */
   private BucketContents open() {
     if (isClaimed(Set.of())) {
@@ -147,6 +181,7 @@ public final class BucketBackup {
     }
     try (EndpointList endpoints = new EndpointList(target)) {
       endpoints.forget();
+      endpoints.mend();
       boolean established = endpoints.check();
       if (established) {
         endpoints.moveMisplaced(object ->
@@ -173,6 +208,9 @@ public final class BucketBackup {
 
   private Result finish(String checkpoint, Described backup, Share share, int keep) {
     long copiedBytes = copy(backup, share);
+    if (leavesReceipt(share)) {
+      Adoption.mark(target, backup.receipts().of(share));
+    }
     BucketContents contents = new BucketContents(target);
     long missing = contents.countLacking(backup.objects);
     if (missing == 0) {
@@ -187,7 +225,7 @@ public final class BucketBackup {
       throw overtaken();
     }
     long sizeBytes = backup.objects.values().stream().mapToLong(size -> size).sum();
-    return new Result(checkpoint, backup.version, sizeBytes, copiedBytes, missing);
+    return new Result(checkpoint, backup.version, backup.time, sizeBytes, copiedBytes, missing);
   }
 
   /** Returns how many bytes it has copied. */
@@ -213,18 +251,12 @@ public final class BucketBackup {
                 if (contents.has(name, sizeBytes) && passage.isSound(target, name, sizeBytes)) {
                   return;
                 }
-                boolean replaces = contents.names().contains(name);
-                if (replaces) {
+                if (contents.names().contains(name)) {
                   requireSameObject(contents, name, sizeBytes);
                   progress.note("Replacing the damaged " + name);
                 }
                 passage.copy(own, name, sizeBytes, target, name);
                 copiedBytes.add(sizeBytes);
-                if (replaces) {
-                  // An upload whose end got no answer counts as done if an object of its size is
-                  // there.
-                  passage.check(target, name, sizeBytes);
-                }
               });
     }
     return copiedBytes.sum();
@@ -291,7 +323,12 @@ public final class BucketBackup {
             Optional.of(Description.decode(bytes, object.name()))
                 .filter(found -> found.name().equals(checkpoint))
                 .map(found ->
-                    new Described(object.name(), bytes, found.version(), found.objectSizes())));
+                    new Described(
+                        object.name(),
+                        bytes,
+                        found.version(),
+                        Instant.ofEpochMilli(found.timeMillis()),
+                        found.objectSizes())));
   }
 
   /** A claim is for good, so the backup is given up. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.lease.Markers;
@@ -61,7 +62,8 @@ record BucketPruning(BlobStore bucket, Progress progress) {
     List<String> givenUp = new ArrayList<>();
     Set<String> doomed = new TreeSet<>();
     for (Series.Entry<String> backup : surplus) {
-      givenUp.addAll(List.of(backup.place(), HistoryLayout.planOf(backup.place())));
+      givenUp.add(backup.place());
+      givenUp.addAll(withReceipts(HistoryLayout.planOf(backup.place()), before));
       doomed.addAll(backup.objects());
     }
     Map<Entry, Notice> underWay = before.unfinished();
@@ -79,7 +81,7 @@ record BucketPruning(BlobStore bucket, Progress progress) {
               && !finished.contains(plan.object().name())
               && listed.stream().noneMatch(plan::isOf)) {
             underWay.remove(plan);
-            givenUp.add(plan.object().name());
+            givenUp.addAll(withReceipts(plan.object().name(), before));
             doomed.addAll(notice.objects());
           }
         });
@@ -101,6 +103,10 @@ record BucketPruning(BlobStore bucket, Progress progress) {
     before.removals().keySet().stream()
         .filter(removal -> before.ageOf(removal).compareTo(LAPSE) >= 0)
         .forEach(removal -> delete(removal.name()));
+  }
+
+  private static List<String> withReceipts(String plan, BucketContents contents) {
+    return Stream.concat(new Receipts(plan).in(contents).stream(), Stream.of(plan)).toList();
   }
 
   /** Returns false if it has left some objects to the next run. */

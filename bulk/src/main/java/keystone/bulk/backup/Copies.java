@@ -100,18 +100,37 @@ record Copies(BackupFolder folder) {
     }
   }
 
-  /** Copies an object's bytes as they are. */
+  /** Copies an object's bytes as they are, unless a second reading of them differs. */
   static void transfer(BlobStore from, BlobInfo object, BlobStore to) {
     BlobSink sink = new BlobSink(to, object.name(), Priority.DURABILITY, Copies::await);
     try {
-      for (long offset = 0; offset < object.sizeBytes(); offset += PIECE_BYTES) {
-        sink.write(piece(from, object.name(), offset, object.sizeBytes()));
+      if (read(from, object, sink::write) != read(from, object, _ -> {})) {
+        throw new BulkException("two readings of the object " + object.name() + " differ.");
       }
       sink.finish();
     } catch (RuntimeException e) {
       sink.abort();
       throw e;
     }
+  }
+
+  /** Whether a store has an object with the same name and bytes as another store's. */
+  static boolean hasCopy(BlobStore blobs, BlobInfo object, BlobStore of) {
+    return find(blobs, object.name())
+        .filter(found -> found.sizeBytes() == object.sizeBytes())
+        .filter(found -> read(blobs, found, _ -> {}) == read(of, object, _ -> {}))
+        .isPresent();
+  }
+
+  /** Returns the checksum of the pieces. */
+  private static int read(BlobStore blobs, BlobInfo object, Consumer<byte[]> pieces) {
+    CRC32C checksum = new CRC32C();
+    for (long offset = 0; offset < object.sizeBytes(); offset += PIECE_BYTES) {
+      byte[] piece = piece(blobs, object.name(), offset, object.sizeBytes());
+      checksum.update(piece);
+      pieces.accept(piece);
+    }
+    return (int) checksum.getValue();
   }
 
   /** The whole of a listed object, unless it has been deleted since. */

@@ -1,9 +1,9 @@
 package keystone.bulk.backup;
 
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
-import keystone.blob.Priority;
 import keystone.bulk.BulkException;
+import keystone.store.history.HistoryLayout;
 
 /**
  * Holds every command to the list of endpoints with which a bucket of backups was first used (K12).
@@ -42,14 +42,56 @@ final class EndpointList implements AutoCloseable {
     endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null, false));
   }
 
+  /**
+   * Gives endpoints the places that went astray while nothing could tell them apart. It does so
+   * only if all of a list's places are on these endpoints, and those that lack their own hold
+   * nothing that the list's order could matter to.
+   */
+  void mend() {
+    List<Set<String>> found = list(FOLDER);
+    for (String list : listsIn(found)) {
+      // Listed after the others, so that one store at two addresses cannot seem to be two.
+      List<Set<String>> later = list(FOLDER);
+      List<Integer> lacking =
+          positions().filter(at -> !later.get(at).contains(place(list, at))).boxed().toList();
+      if (lacking.isEmpty()
+          || !positions().allMatch(at -> holders(found, place(list, at)).findAny().isPresent())
+          || !areUnused(lacking)) {
+        continue;
+      }
+      for (int position : lacking) {
+        Adoption.mark(store(position), place(list, position));
+        Adoption.mark(store(position), list);
+      }
+      for (int position : lacking) {
+        String place = place(list, position);
+        holders(found, place).forEach(other -> Copies.await(store(other).delete(place)));
+      }
+    }
+  }
+
+  /** Whether some endpoints are empty, or else all hold nothing but places. */
+  private boolean areUnused(List<Integer> positions) {
+    List<Set<String>> all = list("");
+    return positions.stream().allMatch(at -> all.get(at).isEmpty())
+        || all.stream().flatMap(Set::stream).allMatch(name -> name.startsWith(FOLDER));
+  }
+
+  private IntStream holders(List<Set<String>> listings, String name) {
+    return positions().filter(at -> listings.get(at).contains(name));
+  }
+
+  private static List<String> listsIn(List<Set<String>> listings) {
+    return listings.stream()
+        .flatMap(Set::stream)
+        .filter(name -> name.matches(FOLDER + "[0-9a-f]+"))
+        .distinct()
+        .toList();
+  }
+
   /** Returns whether the bucket has recorded its list, and throws if that is another. */
   boolean check() {
-    List<String> lists =
-        list(FOLDER).stream()
-            .flatMap(Set::stream)
-            .filter(name -> name.matches(FOLDER + "[0-9a-f]+"))
-            .distinct()
-            .toList();
+    List<String> lists = listsIn(list(FOLDER));
     if (lists.isEmpty()) {
       return false;
     }
@@ -77,16 +119,33 @@ final class EndpointList implements AutoCloseable {
   /**
    * For a bucket that has recorded no list: has each endpoint recognized by the first of these
    * objects that belongs there (B10). All must have been seen.
+   *
+   * @return one of several endpoints to which none belongs, if there is any
    */
-  void recognizeByObjects(Collection<String> objects) {
+  Optional<Endpoint> recognizeByObjects(Collection<String> objects) {
+    Endpoint unknown = null;
     for (int position = 0; position < endpoints.size(); position++) {
-      for (String name : objects) {
-        if (Endpoint.indexOf(name, endpoints.size()) == position) {
-          endpoints.get(position).store().recognizeBy(name, true);
-          break;
-        }
+      int at = position;
+      Optional<String> own =
+          objects.stream()
+              .filter(name -> Endpoint.indexOf(name, endpoints.size()) == at)
+              .findFirst();
+      own.ifPresent(name -> store(at).recognizeBy(name, true));
+      if (own.isEmpty() && endpoints.size() > 1) {
+        unknown = endpoints.get(at);
       }
     }
+    return Optional.ofNullable(unknown);
+  }
+
+  /** The descriptions that are listed on the endpoints to which they belong. */
+  List<String> descriptionsInPlace() {
+    List<Set<String>> found = list("history/");
+    return found.stream()
+        .flatMap(Set::stream)
+        .filter(HistoryLayout::isDescription)
+        .filter(name -> found.get(Endpoint.indexOf(name, found.size())).contains(name))
+        .toList();
   }
 
   /** Records the list, unless what release 0.3.0 has left in the bucket speaks against it. */
@@ -117,40 +176,43 @@ final class EndpointList implements AutoCloseable {
       return;
     }
     List<Set<String>> found = list("");
+    List<List<String>> places =
+        found.stream()
+            .map(names -> names.stream().filter(name -> name.startsWith(FOLDER)).toList())
+            .toList();
     for (int position = 0; position < found.size(); position++) {
-      List<String> places =
-          found.get(position).stream().filter(name -> name.startsWith(FOLDER)).toList();
       for (String name : found.get(position)) {
         int home = Endpoint.indexOf(name, found.size());
-        if (home == position || hasPlace(places, home) || !isOfBackups.test(name)) {
-          continue;
-        }
-        BlobStore wrong = endpoints.get(position).store();
-        if (found.get(home).contains(name)) {
-          Copies.await(wrong.delete(name));
-        } else {
-          move(name, wrong, endpoints.get(home).store());
+        // Two endpoints may be one store, whose listings differ only because time has passed.
+        boolean isHome =
+            home == position
+                || (hasPlace(places.get(position), home) && hasPlace(places.get(home), position));
+        if (!isHome && isOfBackups.test(name)) {
+          move(name, store(position), store(home));
         }
       }
     }
   }
 
-  /** Two endpoints may be one store, whose listings differ only because time has passed. */
   private boolean hasPlace(List<String> places, int position) {
     return places.stream().anyMatch(name -> name.endsWith(place("", position)));
   }
 
+  /** If the two differ, nothing says which is sound, and both stay. */
   private static void move(String name, BlobStore from, BlobStore to) {
+    Optional<BlobInfo> object = Copies.find(from, name);
     try {
-      Copies.find(from, name).ifPresent(object -> Copies.transfer(from, object, to));
+      if (object.isPresent() && Copies.find(to, name).isEmpty()) {
+        Copies.transfer(from, object.get(), to);
+      }
+      if (object.isPresent() && Copies.hasCopy(to, object.get(), from)) {
+        Copies.await(from.delete(name));
+      }
     } catch (BulkException e) {
       // Another worker may have moved it meanwhile.
       if (Copies.find(from, name).isPresent()) {
         throw e;
       }
-    }
-    if (Copies.find(to, name).isPresent()) {
-      Copies.await(from.delete(name));
     }
   }
 
@@ -190,13 +252,15 @@ final class EndpointList implements AutoCloseable {
   }
 
   private void putOnEach(IntFunction<String> names) {
-    for (int position = 0; position < endpoints.size(); position++) {
-      Copies.await(
-          endpoints
-              .get(position)
-              .store()
-              .put(names.apply(position), ByteBuffer.allocate(1), Priority.DURABILITY));
-    }
+    positions().forEach(position -> Adoption.mark(store(position), names.apply(position)));
+  }
+
+  private IntStream positions() {
+    return IntStream.range(0, endpoints.size());
+  }
+
+  private BlobStore store(int position) {
+    return endpoints.get(position).store();
   }
 
   private static BulkException wrong(String evidence) {

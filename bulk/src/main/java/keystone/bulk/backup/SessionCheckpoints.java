@@ -29,6 +29,11 @@ record SessionCheckpoints(ClusterSession session) implements BucketBackup.Cluste
   }
 
   @Override
+  public int level() {
+    return session.level();
+  }
+
+  @Override
   public List<Checkpoint> checkpoints() {
     return ask(HistoryClient::look, _ -> true).listed();
   }

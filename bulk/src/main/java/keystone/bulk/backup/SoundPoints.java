@@ -1,6 +1,7 @@
 package keystone.bulk.backup;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
@@ -44,13 +46,25 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
       if (isRecognized) {
         return point;
       }
-      endpoints.recognizeByObjects(point.checkpoint().objectSizes().keySet());
+      recognizeByObjects(endpoints, point, choice);
       RestorePoint checked = choose(choice, target, _ -> {});
       if (checked.version() != point.version() || !checked.layout().equals(point.layout())) {
         point = firstSound(checked, choice);
-        endpoints.recognizeByObjects(point.checkpoint().objectSizes().keySet());
+        recognizeByObjects(endpoints, point, choice);
       }
       return point;
+    }
+  }
+
+  private static void recognizeByObjects(
+      EndpointList endpoints, RestorePoint point, PointChoice choice) {
+    List<String> seen = new ArrayList<>(point.checkpoint().objectSizes().keySet());
+    seen.addAll(endpoints.descriptionsInPlace());
+    Optional<Endpoint> unknown = endpoints.recognizeByObjects(seen);
+    if (unknown.isPresent() && choice.isLatest()) {
+      throw new BulkException(
+          "%s shows nothing of its own, so it may be another store, and a later point may be missed. The latest that shows is of %s. Check the endpoints, and give that as --to-time if they are right."
+              .formatted(unknown.get(), Instant.ofEpochMilli(point.timeMillis())));
     }
   }
 

@@ -31,6 +31,7 @@ final class BackedUpCluster implements BucketBackup.Cluster {
   private final MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
   private final List<Checkpoint> checkpoints = new ArrayList<>();
   private List<SegmentRef> graph = List.of();
+  int level = Level.NEWEST;
   int ownerEpoch;
   long office = 1;
   long version = 100;
@@ -89,6 +90,11 @@ final class BackedUpCluster implements BucketBackup.Cluster {
   @Override
   public boolean includes(Mark mark) {
     return mark.office() == office;
+  }
+
+  @Override
+  public int level() {
+    return level;
   }
 
   @Override

@@ -2,10 +2,12 @@ package keystone.bulk.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +21,12 @@ import keystone.blob.Endpoint;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
+import keystone.blob.Urgency;
 import keystone.blob.s3.S3BlobStore;
 import keystone.blob.s3.S3Settings;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
+import keystone.model.io.Level;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Notice;
 import org.junit.jupiter.api.Test;
@@ -259,12 +263,7 @@ final class BucketBackupTest {
 
   @Test
   void nothingIsMovedBetweenTwoAddressesOfOneStore() {
-    String late =
-        IntStream.range(0, 100)
-            .mapToObj(first::name)
-            .filter(name -> Endpoint.indexOf(name, 2) == 0)
-            .findFirst()
-            .orElseThrow();
+    String late = nameOnFirstOfTwo();
     put("history/endpoints/a-0-of-2", new byte[1]);
     put("history/endpoints/a-1-of-2", new byte[1]);
     BlobStore later =
@@ -337,6 +336,105 @@ final class BucketBackupTest {
     first.holding(4).backUp(vault, "quick", ALL);
 
     assertThat(vault.list("history/backups/").join()).hasSize(2);
+  }
+
+  @Test
+  void aNameThatHasACompleteBackupIsRefused() {
+    long made = first.holding(1).backUp(vault, "nightly", 1).version();
+
+    assertThatThrownBy(() -> first.holding(2).backUp(vault, "nightly", 1))
+        .hasMessageContaining("already has")
+        .hasMessageContaining(Instant.ofEpochMilli(made).toString());
+
+    assertThat(first.check(vault, "nightly")).isEqualTo(made);
+    assertThat(first.checkpoints()).isEmpty();
+  }
+
+  @Test
+  void aWorkerMayComeLateButNotTwice() {
+    first.holding(1).backUp(vault, "monday", ALL);
+    // No object is new, so the first worker completes the backup.
+    long made = first.backUp(vault, "nightly", new BucketBackup.Share(0, 2), ALL).version();
+    assertThat(first.backUp(vault, "nightly", new BucketBackup.Share(1, 2), ALL).version())
+        .isEqualTo(made);
+
+    first.holding(2);
+    for (int[] share : new int[][] {{0, 2}, {1, 2}, {2, 3}}) {
+      assertThatThrownBy(
+              () -> first.backUp(vault, "nightly", new BucketBackup.Share(share[0], share[1]), ALL))
+          .hasMessageContaining("already has");
+    }
+
+    first.backUp(vault, "tuesday", 1);
+    assertThat(vault.list("history/shares/").join()).isEmpty();
+  }
+
+  @Test
+  void beforeTheThirdLevelWorkersLeaveNoReceipts() {
+    first.level = Level.SECOND.number();
+    long made =
+        first.holding().backUp(vault, "nightly", new BucketBackup.Share(0, 2), ALL).version();
+
+    assertThat(first.backUp(vault, "nightly", new BucketBackup.Share(1, 2), ALL).version())
+        .isEqualTo(made);
+    assertThatThrownBy(() -> first.backUp(vault, "nightly", ALL))
+        .hasMessageContaining("already has");
+    assertThat(vault.list("history/shares/").join()).isEmpty();
+  }
+
+  @Test
+  void aRunThatDiedBeforeItDroppedItsCheckpointIsFinishedByTheNext() {
+    first.beforeDrop =
+        () -> {
+          throw new IllegalStateException("killed");
+        };
+    assertThatThrownBy(() -> first.holding(1).backUp(vault, "monday", 1)).hasMessage("killed");
+
+    assertThat(first.backUp(vault, "monday", 1).version()).isEqualTo(first.check(vault, "monday"));
+    assertThat(first.checkpoints()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMoveKeepsItsSourceUnlessTheCopyEqualsIt(boolean isMisread) {
+    MemoryBlobStore other = new MemoryBlobStore(Runnable::run);
+    String name = nameOnFirstOfTwo();
+    byte[] sound = {1, 2, 3};
+    other.put(name, ByteBuffer.wrap(sound), Priority.DURABILITY).join();
+    if (!isMisread) {
+      put(name, new byte[3]);
+    }
+    AtomicBoolean misreads = new AtomicBoolean(isMisread);
+    BlobStore flaky =
+        new ForwardingBlobStore(other) {
+          @Override
+          public CompletableFuture<byte[]> get(
+              String object, long at, int length, Urgency urgency) {
+            return misreads.getAndSet(false)
+                ? CompletableFuture.completedFuture(new byte[length])
+                : super.get(object, at, length, urgency);
+          }
+
+          @Override
+          public List<Endpoint> endpoints() {
+            return List.of(new Endpoint("vault", "one", vault), new Endpoint("vault", "two", this));
+          }
+        };
+
+    try (EndpointList endpoints = new EndpointList(flaky)) {
+      var _ = catchThrowable(() -> endpoints.moveMisplaced(name::equals));
+    }
+
+    assertThat(other.names()).contains(name);
+    assertThat(vault.names().contains(name)).isEqualTo(!isMisread);
+  }
+
+  private String nameOnFirstOfTwo() {
+    return IntStream.range(0, 100)
+        .mapToObj(first::name)
+        .filter(name -> Endpoint.indexOf(name, 2) == 0)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static BlobStore open(BlobServer... servers) {

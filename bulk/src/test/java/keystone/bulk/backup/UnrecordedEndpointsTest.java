@@ -3,7 +3,6 @@ package keystone.bulk.backup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,7 +24,6 @@ import keystone.store.history.HistoryLayout;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,16 +92,50 @@ final class UnrecordedEndpointsTest {
 
   /** Nothing tells two empty servers apart, or either from two addresses of one. */
   @Test
-  @Tag("known-issue")
-  void norDoesTheFirstInAnEmptyBucket() {
+  void aFirstBackupThatWentToOneServerIsSpreadByTheNext() {
     lead(false, "PUT .*");
-    var _ = catchThrowable(() -> cluster.backUp(byName, "monday", ALL));
-    Throwable refusal = catchThrowable(() -> cluster.backUp(direct, "tuesday", ALL));
+    long monday = cluster.backUp(byName, "monday", ALL).version();
 
-    if (refusal != null) {
-      assertThat(refusal).hasMessageContaining("was not endpoint 1 of 2");
+    long tuesday = cluster.backUp(direct, "tuesday", ALL).version();
+
+    assertThat(cluster.check(direct, "monday")).isEqualTo(monday);
+    assertThat(cluster.check(direct, "tuesday")).isEqualTo(tuesday);
+    assertThat(catchThrowable(() -> cluster.backUp(byName, "friday", ALL)))
+        .hasMessageContaining("was not endpoint 1 of 2");
+  }
+
+  @Test
+  void placesThatWereSwappedAreWrittenAgainWhileThereIsNothingElse() {
+    S3Settings inReverse = S3Settings.local(List.of(two.endpoint(), one.endpoint()));
+    try (BlobStore swapped = S3BlobStore.open(inReverse);
+        EndpointList endpoints = new EndpointList(swapped)) {
+      endpoints.establish(new BucketContents(swapped), _ -> true);
     }
-    assumeTrue(refusal == null, "Known issue: the first endpoint's place is on the second server");
+
+    long made = cluster.backUp(direct, "monday", ALL).version();
+
+    assertThat(cluster.check(direct, "monday")).isEqualTo(made);
+    try (BlobStore swapped = S3BlobStore.open(inReverse)) {
+      assertThat(catchThrowable(() -> cluster.backUp(swapped, "tuesday", ALL)))
+          .hasMessageContaining("was not endpoint 1 of 2");
+    }
+  }
+
+  @Test
+  void noBackupIsTakenForTheLatestIfAnEndpointShowsNothingOfItsOwn() {
+    cluster.holding(
+        IntStream.range(0, 16)
+            .mapToObj(cluster::name)
+            .filter(object -> Endpoint.indexOf(object, 2) == 1)
+            .toList());
+    long monday = backUpWithDescriptionOn(1, "monday");
+    backUpWithDescriptionOn(0, "tuesday");
+    removePlaces();
+    lead(true, "NEVER");
+
+    assertThat(catchThrowable(() -> cluster.checkLatest(byName)))
+        .hasMessageContaining("may be another store");
+    assertThat(cluster.check(byName, "monday")).isEqualTo(monday);
   }
 
   private long backUpWithDescriptionOn(int endpoint, String backup) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
@@ -81,14 +82,14 @@ public final class BackupCommand implements Callable<Integer> {
               .run(bucket.name(), bucket.share(), keep);
     } catch (BulkException e) {
       throw new CommandFailure(
-          e.getMessage() + "\nWhat has been copied stays for the next run.", e);
+          e.getMessage() + "\nAnything that has been copied stays for the next run.", e);
     }
     command
         .commandLine()
         .getOut()
         .printf(
             Locale.ROOT,
-            "%s version %d (%s, of which %s copied) as '%s' in %s.%n",
+            "%s version %d (%s, of which %s copied) as '%s' in %s. It is the graph of %s.%n",
             result.missing() == 0
                 ? "Backed up"
                 : "Other workers have "
@@ -98,7 +99,8 @@ public final class BackupCommand implements Callable<Integer> {
             Units.formatBytes(result.sizeBytes()),
             Units.formatBytes(result.copiedBytes()),
             result.checkpoint(),
-            progress.elapsed());
+            progress.elapsed(),
+            result.time().truncatedTo(ChronoUnit.SECONDS));
     return 0;
   }
 

@@ -2,6 +2,7 @@ package keystone.sim.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -163,15 +164,18 @@ final class SharedBucketsTest {
         "backs up to bucket %d with 1 of %d workers, and keeps %d"
             .formatted(buckets.indexOf(target), workers, keep));
     dropCheckpoints(cluster);
+    String name = "step-" + story.size();
     BucketBackup.Result result;
     try {
-      result = cluster.site.backUp(target, "step-" + story.size(), workers, keep);
+      result = cluster.site.backUp(target, name, workers, keep);
     } catch (BulkException e) {
       assertThat(e).hasMessageContaining("shares objects");
       assertThat(cluster.line).anyMatch(site -> site.bucket.equals(target));
       return;
     }
     if (result.missing() == 0) {
+      assertThatThrownBy(() -> cluster.site.backUp(target, name, workers, keep))
+          .hasMessageContaining("already has");
       int ownerEpoch = cluster.site.ownerEpoch();
       kept.add(
           new Kept(
@@ -246,6 +250,9 @@ final class SharedBucketsTest {
             .filter(
                 each -> each.site.bucket.equals(heir.bucket) && retired.contains(each.site.id()))
             .toList();
+    for (Live each : stopped) {
+      assertThatThrownBy(each.site::takeBucket).hasMessageContaining("%016x".formatted(heir.id()));
+    }
     // They run on for a while, and must do no harm.
     estate.runFor(SETTLING);
     stopped.forEach(each -> each.site.lose());
