@@ -3,6 +3,7 @@ package keystone.blob;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
@@ -41,7 +42,22 @@ public final class NodeBlobs implements AutoCloseable {
       throws IOException {
     this.loop = loop;
     scheduler = new BlobScheduler(source, loop);
-    store = cacheBytes == 0 ? CachingBlobStore.none(scheduler) : openCache(cacheFolder, cacheBytes);
+    if (cacheBytes == 0) {
+      discardCache(cacheFolder);
+      store = CachingBlobStore.none(scheduler);
+    } else {
+      store = openCache(cacheFolder, cacheBytes);
+    }
+  }
+
+  /** No erasure would reach what an earlier process has left. The folder may be a mount. */
+  private static void discardCache(Path folder) throws IOException {
+    if (Files.isDirectory(folder)) {
+      FileDisk disk = new FileDisk(folder);
+      for (String name : disk.list()) {
+        disk.delete(name);
+      }
+    }
   }
 
   private DiskCache openCache(Path folder, long capacityBytes) throws IOException {
@@ -61,7 +77,7 @@ public final class NodeBlobs implements AutoCloseable {
    * Waits for neither the network nor the cache's contents.
    *
    * @param cacheFolder a folder for the cache alone
-   * @param cacheBytes the most that the cache may hold; 0 for none
+   * @param cacheBytes the most that the cache may hold; 0 for none, which empties the folder
    */
   public static NodeBlobs open(S3Settings settings, Path cacheFolder, long cacheBytes)
       throws IOException {

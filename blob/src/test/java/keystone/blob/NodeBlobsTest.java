@@ -61,6 +61,18 @@ class NodeBlobsTest extends BlobStoreContract {
   }
 
   @Test
+  void aNodeWithNoCacheDeletesItsEarlierOne() throws IOException {
+    var _ = kept(1_000_001);
+    readLoop.close();
+    blobs.close();
+    assertThat(cacheFolder).isNotEmptyDirectory();
+
+    blobs = NodeBlobs.open(S3Settings.local(List.of(server.endpoint())), cacheFolder, 0);
+
+    assertThat(cacheFolder).isEmptyDirectory();
+  }
+
+  @Test
   void manySmallReadsAtOnceComeFromTheDisk() throws IOException {
     byte[] content = kept(1_000_001);
     server.close();
