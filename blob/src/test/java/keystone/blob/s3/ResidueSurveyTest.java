@@ -1,7 +1,6 @@
 package keystone.blob.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Map;
@@ -10,7 +9,6 @@ import keystone.blob.BlobStore;
 import keystone.blob.s3.MockServer.Answer;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Two endpoints, of which only the second is set up in the ways that keep deleted objects. */
@@ -40,15 +38,6 @@ final class ResidueSurveyTest {
         .singleElement()
         .asString()
         .contains("soft delete", first.uri().toString(), second.uri().toString());
-  }
-
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
-  @Test
-  @Tag("known-issue")
-  void softDeleteIsKnownToBeOnOrOff() {
-    List<String> unknown = survey().unknown();
-    assertThat(unknown).allMatch(sentence -> sentence.contains("soft delete"));
-    assumeTrue(unknown.isEmpty(), "Known issue: an erasure succeeds without knowing");
   }
 
   @Test

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
     name = "erase",
     description = {
       "Take all that has been deleted or overwritten out of the bucket, logs and disk caches now.",
-      "It returns once that is done, and fails if the store says that it keeps deleted objects.",
+      "It returns once that is done, and fails if the store keeps deleted objects, or may.",
       "Earlier backups and exports are not touched."
     })
 final class EraseCommand implements Callable<Integer> {
@@ -46,6 +46,15 @@ final class EraseCommand implements Callable<Integer> {
       split = ",",
       description = "A storage node that is gone for good, and whose disk you answer for.")
   private Set<String> skipped = new HashSet<>();
+
+  // Lets an erasure succeed on a store that does not tell all, as none but the local service does;
+  // there is nothing to measure. Off because that store may still have the data. Use it once you
+  // have checked what the command lists. See journal/bugs/031-21-erasure-that-cannot-know.md.
+  @Option(
+      names = "--vouch-for-store",
+      description =
+          "You answer for what the store does not tell, such as that it has no soft delete.")
+  private boolean vouched;
 
   @Option(
       names = "--timeout",
@@ -98,13 +107,14 @@ final class EraseCommand implements Callable<Integer> {
                 "%d partitions got a new primary in the last 15 minutes. If an earlier one left an upload unanswered, it may still arrive. The nodes go on looking for those until then.%n",
                 done.youngTerms());
       }
-      conclude(spec.commandLine().getOut(), version, skipped, done.residue());
+      conclude(spec.commandLine().getOut(), version, skipped, done.residue(), vouched);
     }
     return 0;
   }
 
   /** Claims no more than the store has told. */
-  static void conclude(PrintWriter out, long version, Set<String> skipped, BucketResidue residue) {
+  static void conclude(
+      PrintWriter out, long version, Set<String> skipped, BucketResidue residue, boolean vouched) {
     String others = skipped.isEmpty() ? "" : ", other than on " + String.join(", ", skipped);
     if (residue.equals(BucketResidue.NONE)) {
       out.printf(
@@ -120,6 +130,10 @@ final class EraseCommand implements Callable<Integer> {
     if (!residue.kept().isEmpty()) {
       throw new CommandFailure(
           "the store keeps copies of deleted objects. The erasure is not complete until those are gone");
+    }
+    if (!vouched) {
+      throw new CommandFailure(
+          "the erasure is complete only if the store keeps no such copies, which it does not tell. Check that yourself. With --vouch-for-store, the command takes your word for it");
     }
   }
 
