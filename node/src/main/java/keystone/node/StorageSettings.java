@@ -1,7 +1,6 @@
 package keystone.node;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import keystone.blob.s3.S3Settings;
 import keystone.node.replica.HistorySettings;
@@ -16,7 +15,6 @@ import keystone.wire.directory.NodeProfile;
  * @param blobBytesPerSecond this node's share of a budget for the blob store; 0 for no fixed one
  * @param memoryBytes the budget for data: unflushed writes and cached segments together
  * @param diskCacheBytes the room for local copies of segments, or 0 for none
- * @param eraseWithin how long deleted data may stay in the bucket and on this node's disk
  */
 public record StorageSettings(
     Path folder,
@@ -29,7 +27,6 @@ public record StorageSettings(
     long memoryBytes,
     long diskCacheBytes,
     long blobBytesPerSecond,
-    Duration eraseWithin,
     HistorySettings history) {
   public static final long MIN_MEMORY_BYTES = 8 << 20;
 
@@ -49,7 +46,6 @@ public record StorageSettings(
       throw new IllegalArgumentException(
           "the number of threads must be from 1 to " + MAX_READ_THREADS + ", not " + readThreads);
     }
-    checkEraseWithin(eraseWithin);
     if (memoryBytes < MIN_MEMORY_BYTES) {
       throw new IllegalArgumentException("a storage node needs at least 8m of memory");
     }
@@ -60,13 +56,6 @@ public record StorageSettings(
                   memoryBytes >> 20,
                   (memoryBytes + LEAST_WORKING_BYTES) >> 20,
                   Runtime.getRuntime().maxMemory() >> 20));
-    }
-  }
-
-  /** Any shorter time could not be kept, since replaced objects outlive their manifests. */
-  public static void checkEraseWithin(Duration time) {
-    if (time.toMinutes() < 10) {
-      throw new IllegalArgumentException("--erase-within must be at least 10m");
     }
   }
 

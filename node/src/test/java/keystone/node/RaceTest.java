@@ -269,7 +269,8 @@ final class RaceTest {
             List.of(),
             List.of(),
             List.of(resign, resign),
-            List.of()));
+            List.of(),
+            null));
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(before.epoch() + 1);
   }
 

@@ -35,6 +35,9 @@ import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.settings.ClusterSettings;
+import keystone.wire.settings.SettingsChoice;
+import keystone.wire.settings.SettingsOffer;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: clients work through a storm of faults, and then the healed cluster must recover. */
@@ -98,7 +101,8 @@ public final class Run {
         new SimCluster(
             simulation,
             scenario,
-            NodeSettings.tiny().with(HistorySettings.tiny(), swap),
+            NodeSettings.tiny()
+                .with(HistorySettings.tiny(SimCluster.timeForPurges(scenario)), swap),
             observer,
             this::proxyStarted);
     observer.history().watch(cluster.bucket());
@@ -136,6 +140,7 @@ public final class Run {
     if (feed != null) {
       demandOfAClient("the posts have a key", feed::setUp);
     }
+    misleadNodes();
     Nemesis nemesis = new Nemesis(simulation, cluster, scenario.faults(), trace);
     storming = true;
     proxies.values().forEach(this::startClients);
@@ -148,6 +153,7 @@ public final class Run {
     cluster.calm();
     recover();
     restoreFromTheBucket();
+    misleadNodes();
     if (scenario.faults().contains(Fault.UPGRADE)) {
       finishUpgrade();
     }
@@ -176,6 +182,17 @@ public final class Run {
         nemesis.faultCount(),
         observer.commits().size(),
         history.answers().size());
+  }
+
+  /** Once there is history, nodes restart with flags that would delete all of it (K15). */
+  private void misleadNodes() {
+    if (observer.history().state().maxKeepSeconds() > 0) {
+      HistorySettings usual = HistorySettings.tiny(SimCluster.timeForPurges(scenario));
+      ClusterSettings none =
+          new ClusterSettings(usual.offer().settings().eraseWithin(), Duration.ZERO, Duration.ZERO);
+      cluster.setHistoryFlags(
+          new HistorySettings(new SettingsOffer(SettingsChoice.NONE, none), usual.epoch()));
+    }
   }
 
   /**

@@ -277,7 +277,12 @@ public final class Store {
 
   /** The time within which what is deleted must have left the bucket and the node's disk. */
   public Duration eraseWithin() {
-    return settings.eraseWithin();
+    return purges.within();
+  }
+
+  /** It also holds for what has been deleted already. */
+  public void setEraseWithin(Duration time) {
+    purges.setWithin(time);
   }
 
   /** Makes a merge due wherever segments hide data that was deleted at or before a version. */

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "admin",
     description =
-        "Move or pin partitions, maintain a zone, finish an upgrade, erase deleted data, or hand the bucket over.",
+        "Move or pin partitions, maintain a zone, finish an upgrade, change settings, erase deleted data, or hand the bucket over.",
     subcommands = {
       AdminCommands.Move.class,
       AdminCommands.Drain.class,
@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
       AdminCommands.Unpin.class,
       MaintainCommand.class,
       AdminCommands.Finalize.class,
+      SettingsCommand.class,
       EraseCommand.class,
       RebuildCommand.class,
       TakeBucketCommand.class

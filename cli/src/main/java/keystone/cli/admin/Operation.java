@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
  * What the admin commands share: finding the cluster, sending a command and waiting for its effect.
  */
 final class Operation {
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_GAP = Duration.ofMillis(100);
   private static final int POLLS_BETWEEN_REPORTS = 20;
 

@@ -78,6 +78,14 @@ record Layout(
     return new Layout(format, partitions, foundingNodes, all, members);
   }
 
+  /** For a cluster that has its own settings, so that its nodes need no flags for them. */
+  Layout withoutFirstSettings() {
+    Map<String, String> rest = new TreeMap<>(tuning);
+    rest.remove(Tuning.ERASE_WITHIN);
+    rest.remove(Tuning.HISTORY);
+    return new Layout(format, partitions, foundingNodes, rest, members);
+  }
+
   private boolean uses(int port) {
     return members.stream().anyMatch(member -> member.ports().contains(port));
   }

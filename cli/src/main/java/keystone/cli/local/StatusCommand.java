@@ -130,6 +130,10 @@ public final class StatusCommand implements Callable<Integer> {
                 + " is in maintenance, and is not repaired until 'keystone admin maintain --end'.");
       }
       out.println(describe(cluster.formatLevel()));
+      if (cluster.settings() != null) {
+        out.println(cluster.settings().summary() + ".");
+        cluster.settings().ignoredFlags().forEach(line -> out.println(line + "."));
+      }
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",
           cluster.version(),

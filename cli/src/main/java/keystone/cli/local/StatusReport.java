@@ -10,6 +10,8 @@ import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.netty.NettyLoop;
+import keystone.wire.settings.ClusterSettings;
+import keystone.wire.settings.SettingsStatus;
 import keystone.wire.storage.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +56,24 @@ record StatusReport(
       long storedBytes,
       List<String> stalledJobs,
       LevelSupport formatLevel,
+      @Nullable Settings settings,
       @Nullable String maintainedZone,
       List<Node> nodes) {}
+
+  /** The cluster's settings, and the sentences that tell of nodes' flags that differ. */
+  record Settings(
+      long historySeconds, long eraseWithinSeconds, String summary, List<String> ignoredFlags) {
+    static @Nullable Settings of(SettingsStatus status) {
+      ClusterSettings logged = status.logged();
+      return logged == null
+          ? null
+          : new Settings(
+              logged.history().toSeconds(),
+              logged.eraseWithin().toSeconds(),
+              logged.describe(),
+              status.ignoredFlags());
+    }
+  }
 
   /**
    * A storage node.
@@ -142,6 +160,7 @@ record StatusReport(
         status.partitionBytes().stream().mapToLong(Long::longValue).sum(),
         status.stalledJobs(),
         status.levels(),
+        Settings.of(status.settings()),
         status.maintainedZone().orElse(null),
         status.image().nodes().stream()
             .map(node -> node(node, status, details.get(node.id())))

@@ -5,19 +5,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keystone.cli.BadFlags;
+import keystone.cli.SettingsFlags;
 import keystone.cli.Units;
 import keystone.node.StorageSettings;
-import keystone.node.replica.HistorySettings;
-import keystone.store.StoreSettings;
+import keystone.wire.settings.ClusterSettings;
+import keystone.wire.settings.SettingsChoice;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of {@code up} that it saves and hands on to the processes that it starts. */
 final class Tuning {
   static final String MEMORY = "--memory";
   static final String DISK_CACHE = "--disk-cache";
-  static final String ERASE_WITHIN = "--erase-within";
-  static final String HISTORY = "--history";
+  static final String ERASE_WITHIN = SettingsFlags.ERASE_WITHIN;
+  static final String HISTORY = SettingsFlags.HISTORY;
   static final String BLOB_LATENCY = "--blob-latency";
   static final String BLOB_BANDWIDTH = "--blob-bandwidth";
   static final String BLOB_ERROR_RATE = "--blob-error-rate";
@@ -40,19 +42,7 @@ final class Tuning {
       description = "Each storage node's disk cache; 0 turns it off.")
   private @Nullable Long diskCacheBytes;
 
-  @Option(
-      names = ERASE_WITHIN,
-      paramLabel = "TIME",
-      converter = Units.Time.class,
-      description = "How long deleted data may stay in the bucket and on disk.")
-  private @Nullable Duration eraseWithin;
-
-  @Option(
-      names = HISTORY,
-      paramLabel = "TIME",
-      converter = Units.Time.class,
-      description = "How far back a restore can reach; 0s for no archive.")
-  private @Nullable Duration history;
+  @Mixin private SettingsFlags firstSettings;
 
   // This option and the next two make the local service as slow and as unreliable as a real object
   // store. They only do harm, so they are off, and there is no gain to measure. Turn them on in
@@ -110,17 +100,12 @@ final class Tuning {
     if (allowedOrigins != null) {
       values.put(ALLOW_ORIGIN, String.join(",", allowedOrigins));
     }
-    if (eraseWithin != null) {
-      Duration within = eraseWithin;
-      values.put(
-          ERASE_WITHIN,
-          BadFlags.checking(() -> {
-            StorageSettings.checkEraseWithin(within);
-            return within.toSeconds() + "s";
-          }));
+    SettingsChoice first = firstSettings.choice();
+    if (first.eraseWithin() != null) {
+      values.put(ERASE_WITHIN, first.eraseWithin().toSeconds() + "s");
     }
-    if (history != null) {
-      values.put(HISTORY, history.toSeconds() + "s");
+    if (first.history() != null) {
+      values.put(HISTORY, first.history().toSeconds() + "s");
     }
     if (blobLatency != null) {
       if (blobLatency.size() != 2 || blobLatency.getFirst().compareTo(blobLatency.getLast()) > 0) {
@@ -139,12 +124,15 @@ final class Tuning {
 
   /** Checks what the flags must fit together, whether they were given now or saved before. */
   static void checkTogether(Map<String, String> values) {
-    Units.Time time = new Units.Time();
-    Duration within =
-        time.convert(values.getOrDefault(ERASE_WITHIN, StoreSettings.DEFAULT_ERASE_DAYS + "d"));
-    String span = values.get(HISTORY);
-    BadFlags.checking(
-        () -> HistorySettings.within(within, span == null ? null : time.convert(span)));
+    BadFlags.checking(() -> ClusterSettings.of(settingsIn(values)));
+  }
+
+  static SettingsChoice settingsIn(Map<String, String> values) {
+    return new SettingsChoice(timeOf(values.get(ERASE_WITHIN)), timeOf(values.get(HISTORY)));
+  }
+
+  private static @Nullable Duration timeOf(@Nullable String text) {
+    return text == null ? null : new Units.Time().convert(text);
   }
 
   static void checkRange(String flag, Number value, long min, long max) {

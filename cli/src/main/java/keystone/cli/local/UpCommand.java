@@ -12,6 +12,8 @@ import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.cli.security.Certificates;
 import keystone.wire.netty.Security;
+import keystone.wire.settings.ClusterSettings;
+import keystone.wire.settings.SettingsChoice;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,6 +83,7 @@ public final class UpCommand implements Callable<Integer> {
       Layout layout = plan(folder);
       protect(folder, layout);
       List<Member> started = new Startup(folder, layout).run();
+      handSettingsOver(folder, layout);
       PrintWriter out = spec.commandLine().getOut();
       if (!tuning.given().isEmpty() && started.size() < layout.members().size()) {
         out.println("Processes that were already running keep their settings until they restart.");
@@ -95,6 +98,26 @@ public final class UpCommand implements Callable<Integer> {
       out.println("Its status page is at " + folder.pages().getFirst());
     }
     return 0;
+  }
+
+  /** The saved flags are needed only until the cluster has settings of its own. */
+  private void handSettingsOver(ClusterFolder folder, Layout layout) throws IOException {
+    SettingsChoice flags = Tuning.settingsIn(layout.tuning());
+    if (flags.isEmpty()) {
+      return;
+    }
+    try (Health health = new Health(layout.addresses(Role.DIRECTORY))) {
+      ClusterSettings logged = health.status().map(now -> now.settings().logged()).orElse(null);
+      if (logged != null) {
+        folder.save(layout.withoutFirstSettings());
+        SettingsChoice ignored = flags.differingFrom(logged);
+        if (!ignored.isEmpty()) {
+          spec.commandLine()
+              .getErr()
+              .printf("%s. %s.%n", logged.describe(), ignored.describeAsIgnored());
+        }
+      }
+    }
   }
 
   /** Processes that run already could not talk to others with TLS, so then the start is refused. */

@@ -1,11 +1,11 @@
 package keystone.cli.role;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
 import keystone.cli.BadFlags;
+import keystone.cli.SettingsFlags;
 import keystone.cli.Units;
 import keystone.model.VertexId;
 import keystone.node.StorageServer;
@@ -13,7 +13,6 @@ import keystone.node.StorageSettings;
 import keystone.node.replica.HistorySettings;
 import keystone.runtime.Loop;
 import keystone.store.Store;
-import keystone.store.StoreSettings;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
 import org.jspecify.annotations.Nullable;
@@ -116,23 +115,7 @@ public final class StorageCommand implements Callable<Integer> {
       description = "A cap on this node's blob traffic, in bytes a second. Default: a fair share.")
   private long blobBytesPerSecond;
 
-  @Option(
-      names = "--erase-within",
-      paramLabel = "TIME",
-      defaultValue = StoreSettings.DEFAULT_ERASE_DAYS + "d",
-      converter = Units.Time.class,
-      description =
-          "How long deleted data may stay in the bucket and on disk. Default: ${DEFAULT-VALUE}.")
-  private Duration eraseWithin;
-
-  @Option(
-      names = "--history",
-      paramLabel = "TIME",
-      converter = Units.Time.class,
-      description =
-          "How far back a restore can reach; 0s for no archive. Default: 1d, or a seventh of --erase-within if that is less.")
-  private @Nullable Duration history;
-
+  @Mixin private SettingsFlags firstSettings;
   @Mixin private BlobOptions blobs;
 
   @Mixin private MonitorOptions monitor;
@@ -156,8 +139,7 @@ public final class StorageCommand implements Callable<Integer> {
                 memoryBytes,
                 diskCacheBytes,
                 blobBytesPerSecond,
-                eraseWithin,
-                HistorySettings.within(eraseWithin, history)));
+                HistorySettings.of(firstSettings.choice())));
     Preloading.modulesOf(
         VertexId.class,
         Loop.class,

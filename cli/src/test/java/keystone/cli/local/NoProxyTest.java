@@ -13,6 +13,7 @@ import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.OwnerRecord;
+import keystone.wire.settings.SettingsStatus;
 import org.junit.jupiter.api.Test;
 
 final class NoProxyTest {
@@ -50,7 +51,8 @@ final class NoProxyTest {
             0,
             List.of(),
             List.of(),
-            LevelSupport.of(Level.NEWEST, 0, List.of()));
+            LevelSupport.of(Level.NEWEST, 0, List.of()),
+            SettingsStatus.NONE);
     return StatusReport.of(status, null, null).serving();
   }
 }

@@ -43,6 +43,7 @@ import keystone.wire.directory.UploadBarrier;
 import keystone.wire.directory.Verdict;
 import keystone.wire.directory.Witness;
 import keystone.wire.directory.WrongLevel;
+import keystone.wire.settings.SettingsOffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +109,11 @@ public final class NodeAgent {
 
     default BucketReport bucket() {
       return BucketReport.NONE;
+    }
+
+    /** For {@link Heartbeat#offer}. */
+    default @Nullable SettingsOffer settingsOffer() {
+      return null;
     }
 
     /** Answers {@link NodeAgent#askForCensus}. */
@@ -323,7 +329,8 @@ public final class NodeAgent {
               listener.logRuns(),
               requests.isEmpty() ? List.of() : listener.peerPositions(),
               requests,
-              complaints));
+              complaints,
+              listener.settingsOffer()));
     }
     requests = new ArrayList<>();
     complaints = new ArrayList<>();

@@ -39,6 +39,7 @@ final class AdminService {
   private final FailureDetector detector;
   private final SlowMembers slowMembers;
   private final MemberLevels memberLevels;
+  private final SettingsKeeper settings;
   private final Supplier<List<String>> stalledJobs;
 
   /** By id, why each of the latest commands was refused, or nothing if it was applied. */
@@ -53,6 +54,7 @@ final class AdminService {
       FailureDetector detector,
       SlowMembers slowMembers,
       MemberLevels memberLevels,
+      SettingsKeeper settings,
       Supplier<List<String>> stalledJobs) {
     this.position = position;
     this.office = office;
@@ -63,6 +65,7 @@ final class AdminService {
     this.slowMembers = slowMembers;
     this.stalledJobs = stalledJobs;
     this.memberLevels = memberLevels;
+    this.settings = settings;
   }
 
   void receive(Peer from, AdminRequest request) {
@@ -118,7 +121,8 @@ final class AdminService {
         balancer.oldestMoveMillis(),
         balancer.partitionBytes(),
         stalledJobs.get(),
-        levelSupport(0));
+        levelSupport(0),
+        settings.status());
   }
 
   /** Returns why the command is refused, or nothing. */
@@ -141,6 +145,7 @@ final class AdminService {
             rounds.propose(new Command.TakeBucket(ownerEpoch, token));
         case AdminCommand.Rebalance() -> rounds.propose(new Command.ReleaseAnchors());
         case AdminCommand.Churn(double percent) -> churn(percent);
+        case AdminCommand.Configure configure -> settings.change(configure.choice());
       }
       rounds.afterNext(_ -> balancer.lookAgain());
       return "";

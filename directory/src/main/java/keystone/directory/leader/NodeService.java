@@ -51,6 +51,7 @@ final class NodeService {
   private final BarrierOrders barrierOrders;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
+  private final SettingsKeeper settings;
   private final Set<Long> registering = new HashSet<>();
 
   private final Map<Integer, Follower> followers = new TreeMap<>();
@@ -85,6 +86,7 @@ final class NodeService {
     barrierOrders = new BarrierOrders(loop, state, rounds);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
+    settings = new SettingsKeeper(state, rounds);
     timeProperties = state.image().catalog().timeProperties();
     state.image().nodes().forEach(node -> follower(node.id()));
   }
@@ -120,6 +122,9 @@ final class NodeService {
     bucketReach.heard(node, heartbeat.bucket());
     if (heartbeat.bucket().newest() != null) {
       newestReports.heard(node, heartbeat.bucket().newest(), heartbeat.runs());
+    }
+    if (heartbeat.offer() != null) {
+      settings.heard(node, heartbeat.offer());
     }
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
@@ -276,7 +281,8 @@ final class NodeService {
         state.barriers().all(),
         doubted,
         delta,
-        verdicts);
+        verdicts,
+        settings.logged());
   }
 
   /** Those of readers, and the checkpoints (K1). */
@@ -303,6 +309,11 @@ final class NodeService {
     reports.check();
     expired.check();
     indexBuilds.check();
+    settings.check();
+  }
+
+  SettingsKeeper settings() {
+    return settings;
   }
 
   List<Integer> lostPartitions() {

@@ -3,6 +3,7 @@ package keystone.directory.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
@@ -12,6 +13,7 @@ import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryBounds;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryState;
+import keystone.wire.settings.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 
 /** The checkpoints with their catalogs, and how far the archive reaches (K1, A5). */
@@ -24,6 +26,7 @@ public final class HistoryTable {
   private HistoryState state = HistoryState.NONE;
   private boolean archiving;
   private long erasedAt;
+  private @Nullable ClusterSettings settings;
 
   public HistoryState state() {
     return state;
@@ -58,7 +61,8 @@ public final class HistoryTable {
 
   void apply(Command.ChangeHistory change, long version, int ownerEpoch) {
     switch (change.command()) {
-      case HistoryCommand.Limit(long seconds) -> maxKeepSeconds = seconds;
+      case HistoryCommand.Limit(long seconds) -> limit(seconds);
+      case HistoryCommand.Settle settle -> settle(settle);
       case HistoryCommand.Take(String name, long keepSeconds) -> {
         if (state.named(name).isEmpty() && keepSeconds <= maxKeepSeconds && !state.isFull()) {
           checkpoints.add(
@@ -140,6 +144,20 @@ public final class HistoryTable {
     }
   }
 
+  private void limit(long seconds) {
+    maxKeepSeconds = settings == null ? seconds : settings.maxKeep().toSeconds();
+  }
+
+  /** A new cluster has no limit, and so takes no named checkpoint, until it has a coordinator. */
+  private void settle(HistoryCommand.Settle change) {
+    if (Objects.equals(settings, change.former())) {
+      settings = change.next();
+      if (maxKeepSeconds > 0) {
+        limit(maxKeepSeconds);
+      }
+    }
+  }
+
   private void beginArchive(long version) {
     if (!archiving) {
       archive =
@@ -191,7 +209,8 @@ public final class HistoryTable {
 
   private void publish() {
     state =
-        new HistoryState(List.copyOf(checkpoints), maxKeepSeconds, archive, inheritance, erasedAt);
+        new HistoryState(
+            List.copyOf(checkpoints), maxKeepSeconds, archive, inheritance, erasedAt, settings);
     archiving = state.isArchiving();
   }
 
@@ -202,6 +221,7 @@ public final class HistoryTable {
     archive = saved.archive();
     inheritance = saved.inheritance();
     erasedAt = saved.erasedAt();
+    settings = saved.settings();
     for (int left = in.readCount(); left > 0; left--) {
       catalogs.put(in.readVarLong(), Catalog.read(in));
     }

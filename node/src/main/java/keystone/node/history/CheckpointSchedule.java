@@ -3,14 +3,14 @@ package keystone.node.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import keystone.node.replica.HistorySettings;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryState;
+import keystone.wire.settings.ClusterSettings;
 
 /** Decides when checkpoints are taken and dropped (K4, K9). */
-record CheckpointSchedule(HistorySettings settings) {
+record CheckpointSchedule(ClusterSettings settings) {
   /** More than the schedule needs, unless clocks are wrong. */
   private static final int MAX_SCHEDULED = 12;
 
@@ -53,7 +53,7 @@ record CheckpointSchedule(HistorySettings settings) {
     boolean prompt = last == null || last.ownerEpoch() != ownerEpoch;
     boolean due =
         last != null && last.isReady() && ageSeconds(last, time) >= settings.interval().toSeconds();
-    return settings.span().isZero() || !(prompt || due)
+    return settings.history().isZero() || !(prompt || due)
         ? Optional.empty()
         : Optional.of(
             new HistoryCommand.Schedule(
@@ -67,13 +67,20 @@ record CheckpointSchedule(HistorySettings settings) {
       return certainAgeSeconds
           >= Math.min(checkpoint.keepSeconds(), settings.maxKeep().toSeconds());
     }
-    long later =
+    List<Checkpoint> later =
         scheduled.stream()
             .filter(other -> other.isReady() && other.version() > checkpoint.version())
-            .count();
-    return settings.span().isZero()
-        || later >= MAX_SCHEDULED
-        || (later > 0 && certainAgeSeconds >= settings.lifetime().toSeconds());
+            .toList();
+    if (settings.history().isZero() || later.size() >= MAX_SCHEDULED) {
+      return true;
+    }
+    if (later.isEmpty() || certainAgeSeconds < settings.lifetime().toSeconds()) {
+      return false;
+    }
+    // One from when the history was longer is further from the next, and still begins the span.
+    return certainAgeSeconds >= checkpoint.keepSeconds()
+        || time.certainSeconds() - later.getFirst().takenSeconds()
+            >= settings.history().toSeconds();
   }
 
   /** A stamp from a clock that was ahead must not put anything off for as long. */

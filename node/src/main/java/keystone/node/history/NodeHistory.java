@@ -43,7 +43,7 @@ public final class NodeHistory {
   private final ChangeReads reads;
   private final EndReads ends;
   private final Epochs epochs;
-  private final CheckpointSchedule schedule;
+  private final HistorySettings own;
   private final Duty looking;
   private final Duty archiving;
   private final Duty scheduling;
@@ -91,7 +91,7 @@ public final class NodeHistory {
     reads = new ChangeReads(node, agent, uploads, bucket);
     ends = new EndReads(node);
     epochs = new Epochs(calls);
-    schedule = new CheckpointSchedule(node.settings().history());
+    own = node.settings().history();
     looking = new Duty(loop);
     archiving = new Duty(loop);
     scheduling = new Duty(loop);
@@ -142,7 +142,7 @@ public final class NodeHistory {
     }
     boolean mayBeUnlogged = inheritances.mayBeUnlogged(agent.image());
     if (mayBeUnlogged || coordinates()) {
-      turnDueNanos = node.loop().nowNanos() + schedule.settings().epoch().toNanos();
+      turnDueNanos = node.loop().nowNanos() + own.epoch().toNanos();
     }
     if (mayBeUnlogged) {
       inheriting.startIfIdle(
@@ -160,7 +160,7 @@ public final class NodeHistory {
   }
 
   private boolean takesPart() {
-    return bucket.permitsWrites() && !schedule.settings().equals(HistorySettings.NONE);
+    return bucket.permitsWrites() && own.takesPart();
   }
 
   private boolean coordinates() {
@@ -175,8 +175,10 @@ public final class NodeHistory {
     if (now.archiveLacks(now.version())) {
       archiving.startIfIdle(() -> epochs.add(turn));
     }
-    scheduling.startIfIdle(
-        () -> schedule.review(state, now.time(), turn.layout().ownerEpoch()).forEach(turn::log));
+    CheckpointSchedule schedule =
+        new CheckpointSchedule(state.settingsGiven(own.offer().settings()));
+    scheduling.startIfIdle(() ->
+        schedule.review(now.state(), now.time(), turn.layout().ownerEpoch()).forEach(turn::log));
     schedule
         .toDescribe(state, now.time())
         .filter(_ -> !describing.isRunning())

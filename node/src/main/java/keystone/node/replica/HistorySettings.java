@@ -1,71 +1,42 @@
 package keystone.node.replica;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
+import keystone.wire.settings.ClusterSettings;
+import keystone.wire.settings.SettingsChoice;
+import keystone.wire.settings.SettingsOffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much history the bucket holds.
+ * How a node takes part in history. How much of it there is, the cluster's settings say (K15).
  *
- * @param span how far back a restore can reach. With none there is no archive, and no scheduled
- *     checkpoint
- * @param maxKeep the longest that any checkpoint lives
+ * @param offer what the node proposes to a cluster that has no settings yet
  * @param epoch how often the archive is added to
  */
-public record HistorySettings(Duration span, Duration maxKeep, Duration epoch) {
+public record HistorySettings(SettingsOffer offer, Duration epoch) {
   /** For a node that takes no part, as in most tests. */
   public static final HistorySettings NONE =
-      new HistorySettings(Duration.ZERO, Duration.ZERO, Duration.ZERO);
+      new HistorySettings(SettingsOffer.of(SettingsChoice.NONE), Duration.ZERO);
 
-  private static final int CHECKPOINTS_A_SPAN = 4;
+  /** Throws {@link IllegalArgumentException} for flags that cannot be kept to. */
+  public static HistorySettings of(SettingsChoice flags) {
+    return new HistorySettings(SettingsOffer.of(flags), Duration.ofSeconds(1));
+  }
 
-  /**
-   * The settings that fit a time for erasure. The default span is a day, or a seventh of that time
-   * if that is less.
-   *
-   * @throws IllegalArgumentException if a chosen span does not fit
-   */
-  public static HistorySettings within(Duration eraseWithin, @Nullable Duration chosen) {
-    Duration share = eraseWithin.dividedBy(7);
-    Duration span = chosen != null ? chosen : Collections.min(List.of(Duration.ofDays(1), share));
-    if (!span.isZero() && span.toMinutes() < 1) {
-      throw new IllegalArgumentException("--history must be at least 1m, or 0s for none");
-    }
-    if (span.multipliedBy(3).compareTo(eraseWithin) > 0) {
-      throw new IllegalArgumentException(
-          "--history keeps deleted data, so --erase-within must be at least three times as long");
-    }
-    return new HistorySettings(
-        span, lifetimeFor(Collections.max(List.of(span, share))), Duration.ofSeconds(1));
+  public static HistorySettings within(Duration eraseWithin, @Nullable Duration history) {
+    return of(new SettingsChoice(eraseWithin, history));
   }
 
   /** So short that a simulation sees several checkpoints come and go. */
-  public static HistorySettings tiny() {
+  public static HistorySettings tiny(Duration timeForPurges) {
+    Duration maxKeep = Duration.ofSeconds(20);
+    ClusterSettings settings =
+        new ClusterSettings(
+            timeForPurges.plus(maxKeep.multipliedBy(2)), Duration.ofSeconds(16), maxKeep);
     return new HistorySettings(
-        Duration.ofSeconds(16), Duration.ofSeconds(20), Duration.ofMillis(500));
+        new SettingsOffer(SettingsChoice.NONE, settings), Duration.ofMillis(500));
   }
 
-  /**
-   * What purges may take of the time for erasure (K9). A checkpoint keeps what they replace, and a
-   * restore in place then keeps that checkpoint for as long again. A deleted vertex's last labels
-   * also wait for two: one before their record is deleted, and one after its purge.
-   */
-  public Duration timeForPurges(Duration eraseWithin) {
-    return eraseWithin.minus(maxKeep.multipliedBy(2));
-  }
-
-  /** The time between scheduled checkpoints. */
-  public Duration interval() {
-    return span.dividedBy(CHECKPOINTS_A_SPAN);
-  }
-
-  /** A scheduled checkpoint is needed until the next is a whole span old. */
-  public Duration lifetime() {
-    return lifetimeFor(span);
-  }
-
-  private static Duration lifetimeFor(Duration span) {
-    return span.plus(span.dividedBy(CHECKPOINTS_A_SPAN));
+  public boolean takesPart() {
+    return !equals(NONE);
   }
 }

@@ -54,7 +54,7 @@ public record FeedAccess(
   /** A new cluster decides whether it keeps history once it has chosen its bucket. */
   public void awaitArchive() {
     for (HistoryState state = look().state(); !state.isArchiving(); state = look().state()) {
-      if (state.maxKeepSeconds() > 0) {
+      if (state.keepsNoHistory()) {
         throw noHistory(ErrorCode.ARGUMENT);
       }
       lifeline.sleep(NodeAgent.HEARTBEAT_NANOS);
@@ -113,6 +113,6 @@ public record FeedAccess(
   private static KeystoneException noHistory(ErrorCode code) {
     return new KeystoneException(
         code,
-        "The change feed is read from the archive, and the storage nodes keep none. Raise their --history");
+        "The change feed is read from the archive, and the cluster keeps none. Turn it on with 'keystone admin settings --history'");
   }
 }

@@ -149,7 +149,7 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
   private static void requireRoom(HistoryState state, long keepSeconds) {
     if (keepSeconds > state.maxKeepSeconds()) {
       throw refusal(
-          "A checkpoint keeps deleted data, so it may be kept for at most %s. To raise that, raise the storage nodes' --erase-within"
+          "A checkpoint keeps deleted data, so it may be kept for at most %s. To raise that, use 'keystone admin settings --erase-within'"
               .formatted(Duration.ofSeconds(state.maxKeepSeconds())));
     }
     if (state.isFull()) {

@@ -29,6 +29,7 @@ import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.node.StorageNode;
 import keystone.node.read.CoreLoad;
+import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.core.ProxyCore;
 import keystone.proxy.core.ProxyLoop;
@@ -85,7 +86,7 @@ public final class SimCluster {
 
   private final Simulation simulation;
   private final Scenario scenario;
-  private final NodeSettings nodeSettings;
+  private NodeSettings nodeSettings;
   private final Observer observer;
   private final List<Address> directory =
       IntStream.range(0, MEMBERS).mapToObj(i -> new Address("directory-" + i, 1)).toList();
@@ -389,10 +390,18 @@ public final class SimCluster {
                 .withCopies(new CopyLimits(0, 8 << 10, scenario.partitions() % 2 == 0 ? 8 : 0.5))
                 .withJobBytes(scenario.partitions() % 3 == 0 ? 1 << 20 : 512),
             new ReadLimits(16, 256, 4 << 10))
-        .withEraseWithin(
-            scenario.partitions() % 2 == 1
-                ? ERASE_WITHIN
-                : Duration.ofDays(StoreSettings.DEFAULT_ERASE_DAYS));
+        .withEraseWithin(timeForPurges(scenario));
+  }
+
+  public static Duration timeForPurges(Scenario scenario) {
+    return scenario.partitions() % 2 == 1
+        ? ERASE_WITHIN
+        : Duration.ofDays(StoreSettings.DEFAULT_ERASE_DAYS);
+  }
+
+  /** The storage nodes that start from now on are given these flags. */
+  public void setHistoryFlags(HistorySettings history) {
+    nodeSettings = nodeSettings.with(history);
   }
 
   /** A node whose disk fails stops, and its supervisor tries again. */

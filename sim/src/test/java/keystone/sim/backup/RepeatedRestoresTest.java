@@ -29,7 +29,7 @@ final class RepeatedRestoresTest {
     first.run("CREATE (:Person {name: 'Ada'})");
     estate.runFor(Duration.ofSeconds(5));
     Site second = replace(first, 2);
-    Duration mostOfALife = HISTORY.maxKeep().multipliedBy(2).dividedBy(3);
+    Duration mostOfALife = HISTORY.offer().settings().maxKeep().multipliedBy(2).dividedBy(3);
     estate.runFor(mostOfALife);
     Site third = replace(second, 3);
 

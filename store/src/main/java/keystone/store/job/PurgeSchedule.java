@@ -27,12 +27,20 @@ public final class PurgeSchedule {
 
   private static final double LATEST = 0.7;
 
-  private final long withinMillis;
+  private Duration within;
   private long hurriedVersion;
   private List<Expiry> hurriedCutoffs = List.of();
 
   public PurgeSchedule(Duration eraseWithin) {
-    withinMillis = eraseWithin.toMillis();
+    within = eraseWithin;
+  }
+
+  public Duration within() {
+    return within;
+  }
+
+  public void setWithin(Duration time) {
+    within = time;
   }
 
   /**
@@ -110,7 +118,7 @@ public final class PurgeSchedule {
 
   private boolean hasWaited(int partition, long sinceMillis, long epochMillis) {
     double place = (double) (VertexHash.mix(partition) >>> 11) / (1L << 53);
-    double waitMillis = (double) withinMillis * (SOONEST + (LATEST - SOONEST) * place);
+    double waitMillis = (double) within.toMillis() * (SOONEST + (LATEST - SOONEST) * place);
     // A stamp from a clock that was ahead must not put the purge off for as long.
     return Math.abs((double) epochMillis - (double) sinceMillis) >= waitMillis;
   }

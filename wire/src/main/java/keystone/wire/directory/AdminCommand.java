@@ -3,6 +3,7 @@ package keystone.wire.directory;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.wire.settings.SettingsChoice;
 
 /** What an operator asks of the directory. Repeating one does no harm. */
 public sealed interface AdminCommand {
@@ -101,6 +102,15 @@ public sealed interface AdminCommand {
     }
   }
 
+  /** Changes some of the cluster's settings (K15). It needs the third format level. */
+  record Configure(SettingsChoice choice) implements AdminCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(70);
+      choice.write(out);
+    }
+  }
+
   static AdminCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -114,6 +124,7 @@ public sealed interface AdminCommand {
       case 61 -> new Maintain(in.readString());
       case 60 -> new Finalize(in.readByte());
       case 40 -> new RequireHistory(Mark.read(in));
+      case 70 -> new Configure(SettingsChoice.read(in));
       default -> throw new FormatException("unknown admin command: " + kind);
     };
   }

@@ -6,7 +6,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Address;
+import keystone.wire.settings.SettingsStatus;
 
 /**
  * The cluster's health, as the directory's leader sees it.
@@ -37,7 +39,8 @@ public record ClusterStatus(
     long oldestMoveMillis,
     List<Long> partitionBytes,
     List<String> stalledJobs,
-    LevelSupport levels) {
+    LevelSupport levels,
+    SettingsStatus settings) {
 
   /** A member of the directory that is slow, and why, in words for operators. */
   public record SlowMember(String address, String reason) {}
@@ -125,7 +128,8 @@ public record ClusterStatus(
         in.readVarLong(),
         in.readList(ByteReader::readVarLong),
         in.readList(ByteReader::readString),
-        LevelSupport.read(in));
+        LevelSupport.read(in),
+        in.has(Level.THIRD) ? SettingsStatus.read(in) : SettingsStatus.NONE);
   }
 
   public void write(ByteWriter out) {
@@ -143,5 +147,8 @@ public record ClusterStatus(
     out.writeList(partitionBytes, (bytes, to) -> to.writeVarLong(bytes));
     out.writeList(stalledJobs, (job, to) -> to.writeString(job));
     levels.write(out);
+    if (out.has(Level.THIRD)) {
+      settings.write(out);
+    }
   }
 }

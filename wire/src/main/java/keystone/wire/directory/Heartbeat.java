@@ -3,7 +3,10 @@ package keystone.wire.directory;
 import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Message;
+import keystone.wire.settings.SettingsOffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A storage node's sign of life, with the requests and complaints that have gathered since its
@@ -15,6 +18,7 @@ import keystone.wire.Message;
  * @param wantsCensus whether it asks for a {@link SessionCensus}
  * @param runs its own, as far as that is durable, and those before it that a set may still name
  * @param peers where its backups and joiners have reached, on which its requests may rely (P7)
+ * @param offer null from a node that takes no part in history, and below format level 3 (K15)
  */
 public record Heartbeat(
     Witness witness,
@@ -29,7 +33,8 @@ public record Heartbeat(
     List<LogPosition> runs,
     List<LogPosition> peers,
     List<PartitionRequest> requests,
-    List<Complaint> complaints)
+    List<Complaint> complaints,
+    @Nullable SettingsOffer offer)
     implements Message {
   public static final int TAG = 4;
 
@@ -61,7 +66,8 @@ public record Heartbeat(
         in.readList(LogPosition::read),
         in.readList(LogPosition::read),
         in.readList(PartitionRequest::read),
-        in.readList(Complaint::read));
+        in.readList(Complaint::read),
+        in.has(Level.THIRD) ? in.readOptional(SettingsOffer::read) : null);
   }
 
   @Override
@@ -79,5 +85,8 @@ public record Heartbeat(
     out.writeList(peers, LogPosition::write);
     out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);
+    if (out.has(Level.THIRD)) {
+      out.writeOptional(offer, SettingsOffer::write);
+    }
   }
 }

@@ -6,6 +6,8 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.model.io.Level;
+import keystone.wire.settings.ClusterSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change of the {@link HistoryState}. Repeating one does no harm, and its sender looks at the
@@ -14,7 +16,7 @@ import keystone.model.io.Level;
 public sealed interface HistoryCommand {
   void write(ByteWriter out);
 
-  /** Sets {@link HistoryState#maxKeepSeconds}. */
+  /** Sets {@link HistoryState#maxKeepSeconds}, unless the cluster's settings say otherwise. */
   record Limit(long maxKeepSeconds) implements HistoryCommand {
     @Override
     public void write(ByteWriter out) {
@@ -162,6 +164,19 @@ public sealed interface HistoryCommand {
     }
   }
 
+  /**
+   * Sets the cluster's settings, if they are still the former ones (K15). It needs the third format
+   * level.
+   */
+  record Settle(@Nullable ClusterSettings former, ClusterSettings next) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(20);
+      out.writeOptional(former, ClusterSettings::write);
+      next.write(out);
+    }
+  }
+
   static HistoryCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -183,6 +198,7 @@ public sealed interface HistoryCommand {
               in.readList(Unique::read),
               in.has(Level.SECOND) ? in.readVarLong() : 0);
       case 13 -> new InheritMore(in.readList(ByteReader::readLong));
+      case 20 -> new Settle(in.readOptional(ClusterSettings::read), ClusterSettings.read(in));
       default -> throw new FormatException("unknown history command: " + kind);
     };
   }

@@ -5,6 +5,8 @@ import java.util.Optional;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
+import keystone.wire.settings.ClusterSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory's record of the history that is in the bucket.
@@ -13,15 +15,17 @@ import keystone.model.io.Level;
  * @param maxKeepSeconds the longest that the deadline for erasure lets one live (K9), or 0 until a
  *     storage node has said
  * @param erasedAt the version at which the latest erasure began, or 0. Not at format level 1
+ * @param settings null until they are logged, which takes format level 3 (K15)
  */
 public record HistoryState(
     List<Checkpoint> checkpoints,
     long maxKeepSeconds,
     Archive archive,
     Inheritance inheritance,
-    long erasedAt) {
+    long erasedAt,
+    @Nullable ClusterSettings settings) {
   public static final HistoryState NONE =
-      new HistoryState(List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0);
+      new HistoryState(List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0, null);
 
   /**
    * How far the archive reaches.
@@ -70,6 +74,29 @@ public record HistoryState(
     return listed().stream().filter(Checkpoint::isScheduled).toList();
   }
 
+  /**
+   * The settings that hold, given a node's offer. Until there are logged ones, an offer may
+   * lengthen what the checkpoints show of the earlier ones, and never shortens it (K15).
+   */
+  public ClusterSettings settingsGiven(ClusterSettings offered) {
+    return settings != null
+        ? settings
+        : offered.orLonger(ClusterSettings.leastFor(scheduledLifeSeconds(), maxKeepSeconds));
+  }
+
+  /** A rebuild's checkpoint, which is prompt, has the longest life whatever the schedule. */
+  private long scheduledLifeSeconds() {
+    return scheduled().stream()
+        .reduce((chosen, later) -> later.prompt() ? chosen : later)
+        .map(Checkpoint::keepSeconds)
+        .orElse(0L);
+  }
+
+  /** Whether it is decided that there is to be no archive. */
+  public boolean keepsNoHistory() {
+    return settings != null ? settings.history().isZero() : maxKeepSeconds > 0 && !isArchiving();
+  }
+
   /** Whether users may name no more. */
   public boolean isFull() {
     return listed().size() - scheduled().size() >= Checkpoint.MAX_NAMED;
@@ -86,7 +113,8 @@ public record HistoryState(
         new Archive(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readString()),
         new Inheritance(
             in.readList(ByteReader::readLong), in.readVarLong(), in.readLong(), in.readBoolean()),
-        in.has(Level.SECOND) ? in.readVarLong() : 0);
+        in.has(Level.SECOND) ? in.readVarLong() : 0,
+        in.has(Level.THIRD) ? in.readOptional(ClusterSettings::read) : null);
   }
 
   public void write(ByteWriter out) {
@@ -102,6 +130,9 @@ public record HistoryState(
     out.writeBoolean(inheritance.released);
     if (out.has(Level.SECOND)) {
       out.writeVarLong(erasedAt);
+    }
+    if (out.has(Level.THIRD)) {
+      out.writeOptional(settings, ClusterSettings::write);
     }
   }
 }
