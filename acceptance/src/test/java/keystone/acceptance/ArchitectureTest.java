@@ -1,6 +1,11 @@
 package keystone.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.targetOwner;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Tokens;
 import org.junit.jupiter.api.Test;
 
 /** Holds the layout to what the architecture page says. */
@@ -52,6 +59,28 @@ final class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(forbidden)
                 .check(PRODUCT));
+  }
+
+  /**
+   * A call of a procedure ends blindness by itself. The classes that are left out give no answer
+   * about a vertex or an edge, or serve only procedures.
+   */
+  @Test
+  void aStatementLooksNamesUpOnlyWhereAbsenceEndsBlindness() {
+    noClasses()
+        .that()
+        .resideInAPackage("keystone.query..")
+        .and()
+        .resideOutsideOfPackages("..procedure..", "..gds..", "..fulltext..")
+        .and()
+        .haveNameNotMatching(
+            ".*[.](NameLookup|CreationStamps|UnknownName|SchemaStatement|LabelScan)")
+        .should()
+        .accessTargetWhere(
+            targetOwner(type(Tokens.class))
+                .and(target(name("token")))
+                .or(targetOwner(type(LabelMarks.class)).and(target(nameMatching("all|giving")))))
+        .check(PRODUCT);
   }
 
   @Test

@@ -22,6 +22,7 @@ import keystone.query.plan.Explanation;
 import keystone.query.plan.Plan;
 import keystone.query.plan.Plans;
 import keystone.query.plan.Purpose;
+import keystone.query.plan.ResolvedQuery;
 import keystone.query.relational.FloatsMerged;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
@@ -52,8 +53,9 @@ final class QueryStatement implements PreparedStatement {
     this.statement = statement;
     this.columns = query.columns();
     this.purpose = Purpose.of(statement, query);
-    this.plans = Plans.of(statement, query, editions);
-    this.unmerged = Plans.of(statement.without(Optimisation.MERGED_ROWS), query, editions);
+    ResolvedQuery resolved = new ResolvedQuery(query);
+    this.plans = Plans.of(statement, resolved, editions);
+    this.unmerged = Plans.of(statement.without(Optimisation.MERGED_ROWS), resolved, editions);
     try {
       plans.under(catalog);
     } catch (KeystoneException e) {

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.cypher.ast.Expression.Aggregate;
@@ -76,44 +75,11 @@ public final class Expressions {
               r.variable(),
               f.apply(r.list()),
               f.apply(r.step()));
-      case Expression.AllReduce all -> mapChildrenInScope(all, (child, _) -> f.apply(child));
-      case MapProjection(var subject, var all, var entries) ->
-          new MapProjection(f.apply(subject), all, mapValues(entries, f));
-    };
-  }
-
-  /**
-   * Like {@link #mapChildren}. It also tells {@code f} the variables that {@code e} declares for
-   * each child.
-   */
-  public static Expression mapChildrenInScope(
-      Expression e, BiFunction<Expression, List<String>, Expression> f) {
-    return switch (e) {
-      case ListComprehension(var name, var list, var filter, var result) ->
-          new ListComprehension(
-              name,
-              f.apply(list, List.of()),
-              filter == null ? null : f.apply(filter, List.of(name)),
-              f.apply(result, List.of(name)));
-      case Quantified(var quantifier, var name, var list, var predicate) ->
-          new Quantified(
-              quantifier, name, f.apply(list, List.of()), f.apply(predicate, List.of(name)));
-      case Reduce(var total, var initial, var name, var list, var step) ->
-          new Reduce(
-              total,
-              f.apply(initial, List.of()),
-              name,
-              f.apply(list, List.of()),
-              f.apply(step, List.of(total, name)));
       case Expression.AllReduce(var total, var initial, var name, var list, var step, var test) ->
           new Expression.AllReduce(
-              total,
-              f.apply(initial, List.of()),
-              name,
-              f.apply(list, List.of()),
-              f.apply(step, List.of(total, name)),
-              f.apply(test, List.of(total, name)));
-      default -> mapChildren(e, child -> f.apply(child, List.of()));
+              total, f.apply(initial), name, f.apply(list), f.apply(step), f.apply(test));
+      case MapProjection(var subject, var all, var entries) ->
+          new MapProjection(f.apply(subject), all, mapValues(entries, f));
     };
   }
 

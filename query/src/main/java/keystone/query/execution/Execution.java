@@ -73,6 +73,10 @@ public final class Execution implements Environment, AutoCloseable {
     return graph.catalog();
   }
 
+  public NameLookup names() {
+    return new NameLookup(graph.catalog(), graph.writes()::noteCatalogRead);
+  }
+
   /** Starts a read. All reads go through here, so that the write set learns of them. */
   public Read open(ReadSpec spec, ReadInput input) {
     return open(spec, input, guess);

@@ -384,10 +384,10 @@ public final class Mutations {
 
   private int markToken(String carrier, String label) {
     String name = LabelMarks.name(carrier, label);
-    if (execution.catalog().properties().token(name) == Catalog.UNKNOWN) {
+    if (execution.names().property(name) == Catalog.UNKNOWN) {
       execution.graph().createTokens(List.of(), List.of(), List.of(name));
     }
-    return execution.catalog().properties().token(name);
+    return execution.names().property(name);
   }
 
   /** The row of a new vertex with a key. A statement's vertices share one stamp. */

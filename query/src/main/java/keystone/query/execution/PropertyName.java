@@ -7,14 +7,8 @@ import keystone.model.catalog.Catalog;
  * the token as it runs, through {@code SET n += $map}.
  */
 public record PropertyName(String name, int plannedToken) {
-  public static PropertyName of(String name, Catalog catalog) {
-    return new PropertyName(name, catalog.properties().token(name));
-  }
-
   /** The token now, or {@link Catalog#UNKNOWN}. */
   public int token(Execution execution) {
-    return plannedToken != Catalog.UNKNOWN
-        ? plannedToken
-        : execution.catalog().properties().token(name);
+    return plannedToken != Catalog.UNKNOWN ? plannedToken : execution.names().property(name);
   }
 }

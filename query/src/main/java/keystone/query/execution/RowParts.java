@@ -96,10 +96,7 @@ final class RowParts extends VertexRows {
     Tokens names = execution.catalog().properties();
     if (namesSeen != names.names().size()) {
       namesSeen = names.names().size();
-      marks =
-          LabelMarks.all(execution.catalog().labels(), names).stream()
-              .mapToInt(LabelMarks.Mark::property)
-              .toArray();
+      marks = execution.names().marks().stream().mapToInt(LabelMarks.Mark::property).toArray();
     }
     return marks;
   }

@@ -26,7 +26,8 @@ public record PropertyOf(Evaluator subject, PropertyName property, boolean nullI
   public Column evaluate(Batch batch, Execution execution) {
     Column subjects = subject.evaluate(batch, execution);
     Entities entities = execution.entities();
-    int token = property.token(execution);
+    // The key of a map is no name of the catalog's.
+    int token = hasElement(subjects) ? property.token(execution) : Catalog.UNKNOWN;
     List<VertexId> toRead = new ArrayList<>();
     for (int row = 0; row < subjects.size(); row++) {
       if (subjects.value(row) instanceof VertexId vertex && !entities.isKey(vertex, token)) {
@@ -51,6 +52,16 @@ public record PropertyOf(Evaluator subject, PropertyName property, boolean nullI
           });
     }
     return values;
+  }
+
+  private static boolean hasElement(Column subjects) {
+    for (int row = 0; row < subjects.size(); row++) {
+      Object value = subjects.value(row);
+      if (value instanceof VertexId || value instanceof EdgeValue) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

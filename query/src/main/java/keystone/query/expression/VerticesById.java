@@ -56,7 +56,6 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
     if (hashed.containsValue(null)) {
       scanFor(hashed, execution);
     }
-    int labelCount = execution.catalog().labels().names().size();
     Function<@Nullable Object, @Nullable VertexId> vertexOf =
         element -> {
           Long id = integerOf(element);
@@ -65,7 +64,7 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
                   ? null
                   : ElementIds.isHashed(id) ? hashed.get(id) : ElementIds.vertexOf(id);
           return vertex != null
-                  && hasLabel(vertex, labelCount)
+                  && hasLabel(vertex, execution)
                   && Objects.equals(id, execution.uncheckedIdOf(vertex))
               ? vertex
               : null;
@@ -102,7 +101,9 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
     return element instanceof Number number ? number.longValue() : null;
   }
 
-  private boolean hasLabel(VertexId vertex, int labelCount) {
-    return label == ReadSpec.ANY_LABEL ? vertex.label() < labelCount : vertex.label() == label;
+  private boolean hasLabel(VertexId vertex, Execution execution) {
+    return label == ReadSpec.ANY_LABEL
+        ? execution.names().isLabel(vertex.label())
+        : vertex.label() == label;
   }
 }

@@ -2,12 +2,9 @@ package keystone.query.plan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import keystone.cypher.aggregate.AggregateFunction;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -46,7 +43,7 @@ final class AggregationPlanner {
     }
     for (int i = 0; i < expressions.size(); i++) {
       if (Expressions.hasAggregate(expressions.get(i))) {
-        rewritten.set(i, rewrite(expressions.get(i), Set.of()));
+        rewritten.set(i, rewrite(expressions.get(i)));
       }
     }
     if (keys.isEmpty()) {
@@ -81,26 +78,14 @@ final class AggregationPlanner {
     return expression;
   }
 
-  /**
-   * Replaces keys and aggregates by their results.
-   *
-   * @param local the variables of enclosing comprehensions, which hide those that keys use
-   */
-  private Expression rewrite(Expression expression, Set<String> local) {
+  /** Replaces keys and aggregates by their results. */
+  private Expression rewrite(Expression expression) {
     Expression known = results.get(expression);
-    if (known != null
-        && (expression instanceof Expression.Aggregate
-            || Collections.disjoint(Mentions.of(expression).variables, local))) {
+    if (known != null) {
       return known;
     }
     if (!(expression instanceof Expression.Aggregate call)) {
-      return Expressions.mapChildrenInScope(
-          expression,
-          (child, declared) -> {
-            Set<String> inner = new HashSet<>(local);
-            inner.addAll(declared);
-            return rewrite(child, inner);
-          });
+      return Expressions.mapChildren(expression, this::rewrite);
     }
     int slot = builder.newSlot();
     aggregations.add(

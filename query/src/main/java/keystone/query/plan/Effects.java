@@ -48,8 +48,6 @@ final class Effects {
   private final boolean keysStay;
   private boolean deletes;
   private boolean createsDynamic;
-  // Within an expression that declares variables, a name may not be the one that is known as data.
-  private boolean inLocalScope;
 
   /** Starts with none, at a place where these variables are in scope. */
   Effects(PlanContext context, Scope scope) {
@@ -246,13 +244,6 @@ final class Effects {
     if (expression == null || !mayHoldElement(expression)) {
       return this;
     }
-    boolean outside = !inLocalScope;
-    inLocalScope |=
-        expression instanceof Expression.Subquery
-            || expression instanceof Expression.ListComprehension
-            || expression instanceof Expression.Quantified
-            || expression instanceof Expression.Reduce
-            || expression instanceof Expression.AllReduce;
     if (expression instanceof Expression.Subquery subquery) {
       nested(subquery.query(), bound);
     } else if (expression instanceof Expression.Property(var subject, String key)
@@ -268,13 +259,12 @@ final class Effects {
       read.add(new Part(Kind.LABEL, null));
     }
     Expressions.children(expression).forEach(this::add);
-    inLocalScope = !outside;
     return this;
   }
 
   /** Parameters hold no vertex and no edge, so {@code row.amount} reads nothing from the graph. */
   private boolean mayHoldElement(Expression expression) {
-    return inLocalScope || !context.isData(expression);
+    return !context.isData(expression);
   }
 
   /** Adds a query that sees at least these variables, and whose own are forgotten afterwards. */
@@ -314,7 +304,7 @@ final class Effects {
       if (node.labels() != null && !context.isKeyedLabel(node.labels())) {
         read.add(new Part(Kind.LABEL, label));
       }
-      int token = label == null ? Catalog.UNKNOWN : context.catalog.labels().token(label);
+      int token = label == null ? Catalog.UNKNOWN : context.names.label(label);
       add(node.properties());
       for (String key : Patterns.entries(node.properties()).keySet()) {
         boolean isKey = context.isKey(token, key);

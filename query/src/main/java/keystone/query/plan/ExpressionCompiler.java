@@ -104,7 +104,6 @@ final class ExpressionCompiler {
       case HasLabel(var subject, var labels) -> labelTest(subject, labels);
       case Expression.HasDynamicLabels(var subject, var names, boolean any) -> {
         LabelExpression.Dynamic test = new LabelExpression.Dynamic(names, any);
-        context.noteLabelTest(test);
         yield testByNames(subject, compile(names), value -> test.with(DynamicNames.in(value)));
       }
       case Expression.HasType(var subject, var type) ->
@@ -177,7 +176,6 @@ final class ExpressionCompiler {
 
   /** Reads rows only if the vertices may have marks. */
   private Evaluator labels(Expression subject, Call.RowFunction fromRow) {
-    context.noteLabelTest(new LabelExpression.Wildcard());
     int label =
         bindingOf(subject) instanceof Binding.Vertex vertex ? vertex.label() : ReadSpec.ANY_LABEL;
     if (context.hasDynamicWrites || context.labels.mayHaveMarks(label)) {
@@ -192,7 +190,6 @@ final class ExpressionCompiler {
   }
 
   private Evaluator labelTest(Expression subject, LabelExpression test) {
-    context.noteLabelTest(test);
     switch (bindingOf(subject)) {
       case Binding.Vertex _ -> context.noteRead(UnknownName.Kind.LABEL, test.names());
       case Binding.Edge _ -> context.noteRead(UnknownName.Kind.RELATIONSHIP_TYPE, test.names());
@@ -306,9 +303,6 @@ final class ExpressionCompiler {
           apply);
     }
     if (function.readsElements()) {
-      if (function == ScalarFunction.CONVERT_TO_JSON) {
-        context.noteLabelTest(new LabelExpression.Wildcard());
-      }
       List<Evaluator> compiled = compileAll(arguments);
       return folded(new Call(compiled, apply, true, true, false), compiled);
     }

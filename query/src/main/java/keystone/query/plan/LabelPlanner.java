@@ -1,5 +1,7 @@
 package keystone.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadSpec;
+import keystone.query.execution.NameLookup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +42,25 @@ final class LabelPlanner {
 
   private final Catalog catalog;
   private final int labelCount;
-  // For each label, the identifying labels whose vertices may have a mark for it.
-  private final Map<String, BitSet> carriers = new HashMap<>();
+  private final NameLookup names;
+  private @Nullable Map<String, BitSet> carriers;
 
-  LabelPlanner(Catalog catalog) {
+  LabelPlanner(Catalog catalog, NameLookup names) {
     this.catalog = catalog;
+    this.names = names;
     this.labelCount = catalog.labels().names().size();
-    for (LabelMarks.Mark mark : LabelMarks.all(catalog.labels(), catalog.properties())) {
-      noteMark(mark.carrier(), mark.label());
+  }
+
+  /**
+   * For each label, the identifying labels whose vertices may have a mark for it. A plan that never
+   * asks this can be blind.
+   */
+  private Map<String, BitSet> carriers() {
+    if (carriers == null) {
+      carriers = new HashMap<>();
+      names.marks().forEach(mark -> noteMark(mark.carrier(), mark.label()));
     }
+    return requireNonNull(carriers);
   }
 
   /**
@@ -58,7 +71,7 @@ final class LabelPlanner {
    */
   void noteChange(Assignment.SetLabels change, int carrier) {
     for (String label : change.labels()) {
-      int own = catalog.labels().token(label);
+      int own = names.label(label);
       IntStream possible =
           carrier == ReadSpec.ANY_LABEL ? IntStream.range(0, labelCount) : IntStream.of(carrier);
       possible
@@ -69,13 +82,13 @@ final class LabelPlanner {
 
   private void noteMark(int carrier, String label) {
     if (!LabelMarks.hasKey(label, catalog)) {
-      carriers.computeIfAbsent(label, _ -> new BitSet()).set(carrier);
+      carriers().computeIfAbsent(label, _ -> new BitSet()).set(carrier);
     }
   }
 
   /** Whether a vertex of an identifying label, or of {@link ReadSpec#ANY_LABEL}, may have one. */
   boolean mayHaveMarks(int identifying) {
-    return carriers.values().stream()
+    return carriers().values().stream()
         .anyMatch(marked -> identifying < 0 || marked.get(identifying));
   }
 
@@ -84,7 +97,7 @@ final class LabelPlanner {
     return switch (test) {
       case LabelExpression.IdentifiedBy(int label) -> new Passing(only(label), only(label));
       case LabelExpression.Name(String name) -> {
-        Passing passing = passing(new LabelExpression.IdentifiedBy(catalog.labels().token(name)));
+        Passing passing = passing(new LabelExpression.IdentifiedBy(names.label(name)));
         passing.may.or(carriersOf(name));
         passing.must.andNot(carriersOf(name));
         yield passing;
@@ -102,13 +115,14 @@ final class LabelPlanner {
       case LabelExpression.Wildcard() -> {
         Passing passing =
             passing(new LabelExpression.Not(new LabelExpression.IdentifiedBy(Catalog.UNLABELLED)));
-        carriers.forEach((label, marked) -> {
-          passing.may.or(marked);
-          int own = catalog.labels().token(label);
-          if (own != Catalog.UNKNOWN && marked.get(own)) {
-            passing.must.clear(own);
-          }
-        });
+        carriers()
+            .forEach((label, marked) -> {
+              passing.may.or(marked);
+              int own = names.label(label);
+              if (own != Catalog.UNKNOWN && marked.get(own)) {
+                passing.must.clear(own);
+              }
+            });
         yield passing;
       }
     };
@@ -215,7 +229,9 @@ final class LabelPlanner {
   }
 
   private BitSet carriersOf(String label) {
-    return carriers.getOrDefault(label, new BitSet());
+    return LabelMarks.hasKey(label, catalog)
+        ? new BitSet()
+        : carriers().getOrDefault(label, new BitSet());
   }
 
   private static BitSet only(int token) {

@@ -14,8 +14,8 @@ import keystone.cypher.ast.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an expression or a query refers to, subqueries included. It ignores scopes, so it may list a
- * variable that is only local, which at worst delays a predicate.
+ * What an expression or a query refers to, subqueries included. Its own local variables are listed
+ * too.
  */
 final class Mentions {
   final Set<String> variables = new LinkedHashSet<>();

@@ -22,6 +22,7 @@ import keystone.model.catalog.Editions;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
+import keystone.query.execution.NameLookup;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.PropertyName;
 import keystone.query.execution.Step;
@@ -36,10 +37,11 @@ final class PlanContext {
   private static final int MAX_VARIANTS_SIZE = 1 << 16;
 
   /** What stays the same each time that a statement, or a stage of it, is planned. */
-  record Source(CheckedStatement statement, Query query, Editions editions) {}
+  record Source(CheckedStatement statement, ResolvedQuery resolved, Editions editions) {}
 
   final Catalog catalog;
   final Positions positions;
+  final NameLookup names;
   final LabelPlanner labels;
 
   /** Their names, sorted. */
@@ -94,20 +96,21 @@ final class PlanContext {
 
   PlanContext(Catalog catalog, Source source) {
     CheckedStatement statement = source.statement;
+    Query query = source.resolved.query();
     this.source = source;
     this.catalog = catalog;
-    this.labels = new LabelPlanner(catalog);
+    this.names = new NameLookup(catalog, () -> asksCatalog = true);
+    this.labels = new LabelPlanner(catalog, names);
     this.disabled = statement.disabled();
     this.positions = statement.positions();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
     // Others may write between two batches.
     this.writes = statement.writes() || statement.batches();
-    this.onlyReads = !writes && Mentions.of(source.query).procedures.isEmpty();
+    this.onlyReads = !writes && Mentions.of(query).procedures.isEmpty();
     this.deleteIsOnlyWrite =
-        source.query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
-    this.mayMeetDeleted =
-        statement.batches() || (Mentions.of(source.query).deletes && !deleteIsOnlyWrite);
+        query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
+    this.mayMeetDeleted = statement.batches() || (Mentions.of(query).deletes && !deleteIsOnlyWrite);
   }
 
   /** Makes contexts for a stage, which inherits the constants and the hidden names so far. */
@@ -162,10 +165,10 @@ final class PlanContext {
     return !disabled.contains(optimisation);
   }
 
-  /** Whether an expression of a clause is made of parameters and literals alone. */
+  /** Whether an expression is made of parameters and literals alone. */
   boolean isData(Expression expression) {
     if (dataVariables == null) {
-      dataVariables = new DataVariables(source.query);
+      dataVariables = new DataVariables(source.resolved);
     }
     return dataVariables.isData(expression);
   }
@@ -202,20 +205,8 @@ final class PlanContext {
   }
 
   /** Notes names by which the statement reads vertices or edges. */
-  void noteRead(UnknownName.Kind kind, List<String> names) {
-    names.forEach(name -> namesRead.add(new UnknownName(kind, name)));
-  }
-
-  /** Notes a test of a vertex's labels, which the catalog alone may answer. */
-  void noteLabelTest(LabelExpression test) {
-    switch (test) {
-      case LabelExpression.Name(String name) -> asksCatalog |= !LabelMarks.hasKey(name, catalog);
-      case LabelExpression.AllOf(var parts) -> parts.forEach(this::noteLabelTest);
-      case LabelExpression.AnyOf(var parts) -> parts.forEach(this::noteLabelTest);
-      case LabelExpression.Not(var operand) -> noteLabelTest(operand);
-      case LabelExpression.Wildcard _, LabelExpression.Dynamic _ -> asksCatalog = true;
-      case LabelExpression.IdentifiedBy _ -> {}
-    }
+  void noteRead(UnknownName.Kind kind, List<String> read) {
+    read.forEach(name -> namesRead.add(new UnknownName(kind, name)));
   }
 
   /** Notes a call of a procedure, which may tell which names are in use. */
@@ -243,12 +234,12 @@ final class PlanContext {
   }
 
   PropertyName property(String name) {
-    return PropertyName.of(name, catalog);
+    return names.propertyForLater(name);
   }
 
   boolean isKey(int label, String property) {
     Catalog.Key key = catalog.key(label);
-    return key != null && key.property() == catalog.properties().token(property);
+    return key != null && catalog.properties().name(key.property()).equals(property);
   }
 
   /** The names of some range indexes of a label or a type, by the property that each leads with. */
@@ -266,15 +257,15 @@ final class PlanContext {
   }
 
   int labelToWrite(String name) {
-    return toWrite(catalog.labels(), name, newNames.labels());
+    return toWrite(names.label(name), name, newNames.labels());
   }
 
   int typeToWrite(String name) {
-    return toWrite(catalog.types(), name, newNames.types());
+    return toWrite(names.type(name), name, newNames.types());
   }
 
   int propertyToWrite(String name) {
-    return toWrite(catalog.properties(), name, newNames.properties());
+    return toWrite(names.property(name), name, newNames.properties());
   }
 
   BitSet matchingTypes(LabelExpression test) {
@@ -299,8 +290,7 @@ final class PlanContext {
     return passing;
   }
 
-  private static int toWrite(Tokens tokens, String name, List<String> missing) {
-    int token = tokens.token(name);
+  private static int toWrite(int token, String name, List<String> missing) {
     if (token == Catalog.UNKNOWN && !missing.contains(name)) {
       missing.add(name);
     }

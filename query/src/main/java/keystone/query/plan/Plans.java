@@ -3,7 +3,6 @@ package keystone.query.plan;
 import java.util.List;
 import java.util.function.Function;
 import keystone.cypher.CheckedStatement;
-import keystone.cypher.ast.Query;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
 import keystone.model.change.Misfits;
@@ -29,12 +28,12 @@ public final class Plans {
   }
 
   /** Plans nothing yet. Thread-safe. */
-  public static Plans of(CheckedStatement statement, Query query, Editions editions) {
-    PlanContext.Source source = new PlanContext.Source(statement, query, editions);
+  public static Plans of(CheckedStatement statement, ResolvedQuery resolved, Editions editions) {
+    PlanContext.Source source = new PlanContext.Source(statement, resolved, editions);
     return new Plans(
         editions,
         catalog -> new PlanContext(catalog, source),
-        builder -> new QueryPlanner(builder).plan(query));
+        builder -> new QueryPlanner(builder).plan(resolved.query()));
   }
 
   public Plan under(Catalog catalog) {

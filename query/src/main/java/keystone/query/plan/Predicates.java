@@ -86,7 +86,6 @@ final class Predicates {
       labelTests.put(node, labelTermsOf(node).stream().map(Predicates::labelsIn).toList());
       for (Term term : labelTermsOf(node)) {
         builder.context.noteRead(UnknownName.Kind.LABEL, labelsIn(term).names());
-        builder.context.noteLabelTest(labelsIn(term));
       }
       if (fresh.contains(node) && !labelTermsOf(node).isEmpty()) {
         builder.context.matchedLabels.or(possibleLabels(node));

@@ -218,7 +218,7 @@ final class QueryPlanner {
     builder.ranks = List.of(new Slot(partSlot), new Slot(rankSlot));
     List<Evaluator> outputs = Arrays.stream(slots).<Evaluator>mapToObj(Slot::new).toList();
     if (!union.all()) {
-      builder.add(new DistinctStep(outputs, String.join(", ", names)));
+      builder.add(new DistinctStep(outputs, Text.name(String.join(", ", names))));
     }
     return outputs.stream().<Binding>map(Binding.Value::new).toList();
   }

@@ -77,7 +77,7 @@ final class ScanPlanner {
       return -1;
     }
     // With no tests, it beats a node only if that has no label either.
-    return merit(link.name(), true, context.catalog.types().token(type), 2);
+    return merit(link.name(), true, context.names.type(type), 2);
   }
 
   /** A unique constraint whose entries find the edges that a variable can be, or null. */
@@ -85,7 +85,7 @@ final class ScanPlanner {
     Set<Integer> listed =
         predicates.pushableOn(edge).stream()
             .filter(Predicates.Test::isExact)
-            .map(test -> context.catalog.properties().token(test.key()))
+            .map(test -> context.names.property(test.key()))
             .collect(Collectors.toSet());
     return EdgesByEntry.constraintOn(type, listed::contains, context.catalog);
   }

@@ -174,10 +174,7 @@ final class ShortlistPlanner {
         && edge.types() instanceof LabelExpression.Name(String type)
         && hasTest(
             link.name(),
-            key ->
-                context
-                    .indexes(true, context.catalog.types().token(type), _ -> true)
-                    .containsKey(key));
+            key -> context.indexes(true, context.names.type(type), _ -> true).containsKey(key));
   }
 
   private boolean hasTest(String variable, Predicate<String> isOrdered) {

@@ -183,12 +183,11 @@ final class StartPlanner {
   }
 
   private static List<VertexId> verticesOf(@Nullable Object elementIds, Execution execution) {
-    int labelCount = execution.catalog().labels().names().size();
     return NamedVertices.in(
         elementIds,
         elementId -> {
           VertexId id = elementId instanceof String text ? execution.vertexOfElementId(text) : null;
-          return id != null && id.label() < labelCount ? id : null;
+          return id != null && execution.names().isLabel(id.label()) ? id : null;
         },
         execution);
   }

@@ -113,7 +113,6 @@ final class StridePlanner {
           && term.expression instanceof Expression.AllReduce all) {
         String element = elementOf(all.list());
         if (element != null
-            && !all.accumulator().equals(all.variable())
             && predicates.areBound(Mentions.of(all.initial()).variables, Set.of())
             && predicates.areBound(
                 Mentions.of(all.step()).add(all.test()).variables,

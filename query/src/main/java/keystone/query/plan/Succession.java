@@ -34,9 +34,6 @@ record Succession(Expression test) {
   static @Nullable Succession of(
       String index, Expression range, Expression test, Link link, Elements elements) {
     Expression i = new Expression.Variable(index);
-    if (elements.of(i) != null || index.equals(link.path())) {
-      return null;
-    }
     Predicate<Expression> isLength =
         length ->
             (link.hasSingleEdges() && link.isOfItsPath(ScalarFunction.LENGTH, length))

@@ -1,6 +1,7 @@
 package keystone.query.plan;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
@@ -16,10 +17,19 @@ final class Text {
   /** Starts those of them that the planner makes up. */
   static final String ANONYMOUS = HIDDEN + "anon_";
 
+  private static final String NUMBER = HIDDEN + "#";
+  private static final Pattern UNWRITTEN = Pattern.compile(NUMBER + "[0-9]+|" + HIDDEN);
+
   private Text() {}
 
+  /** A name of its own for each variable that is written alike, counting from 1. */
+  static String numbered(String written, int number) {
+    return number == 1 ? written : written + NUMBER + number;
+  }
+
+  /** Shows variables as they were written. */
   static String name(String variable) {
-    return variable.replace(HIDDEN, "");
+    return variable.contains(HIDDEN) ? UNWRITTEN.matcher(variable).replaceAll("") : variable;
   }
 
   static String of(Expression expression) {

@@ -104,7 +104,7 @@ public final class Creation {
       for (int row = 0; row < batch.size(); row++) {
         execution.checkpointAt(row);
         PropertyMap properties =
-            vertex.marks().patched(vertex.properties().patch(execution, values, row));
+            vertex.marks().patched(vertex.properties().ofNewElement(execution, values, row));
         execution
             .graph()
             .writes()
@@ -145,7 +145,7 @@ public final class Creation {
     for (int row = 0; row < batch.size(); row++) {
       execution.checkpointAt(row);
       PropertyMap properties =
-          element.marks().patched(element.properties().patch(execution, values, row));
+          element.marks().patched(element.properties().ofNewElement(execution, values, row));
       VertexId vertex;
       if (key == Catalog.UNKNOWN) {
         vertex = VertexId.of(label, execution.graph().newId());
@@ -185,7 +185,7 @@ public final class Creation {
   }
 
   private PropertyMap propertiesOf(NewElement element, Column[] values, int row) {
-    return PropertyMap.EMPTY.patched(element.properties().patch(execution, values, row));
+    return PropertyMap.EMPTY.patched(element.properties().ofNewElement(execution, values, row));
   }
 
   private void apply() {

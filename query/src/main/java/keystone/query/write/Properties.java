@@ -8,13 +8,13 @@ import keystone.cypher.TokenNames;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
-import keystone.model.catalog.Tokens;
 import keystone.model.change.Misfits;
 import keystone.model.column.Column;
 import keystone.model.value.PropertyValues;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.NameLookup;
 import org.jspecify.annotations.Nullable;
 
 /** Where the properties of a new element, or of an assignment, come from. */
@@ -24,6 +24,11 @@ public sealed interface Properties {
 
   /** One row's properties, given the columns of {@link #evaluators}. Nulls are kept. */
   PropertyMap patch(Execution execution, Column[] columns, int row);
+
+  /** The same for an element that has nothing to remove, so that nulls may be left out. */
+  default PropertyMap ofNewElement(Execution execution, Column[] columns, int row) {
+    return patch(execution, columns, row);
+  }
 
   /**
    * Properties whose names are in the text.
@@ -51,15 +56,29 @@ public sealed interface Properties {
 
     @Override
     public PropertyMap patch(Execution execution, Column[] columns, int row) {
-      Object source = execution.entities().asMap(columns[0].value(row));
+      return byToken(execution, columns[0].value(row), true);
+    }
+
+    @Override
+    public PropertyMap ofNewElement(Execution execution, Column[] columns, int row) {
+      return byToken(execution, columns[0].value(row), false);
+    }
+
+    private static PropertyMap byToken(
+        Execution execution, @Nullable Object given, boolean withNulls) {
+      Object source = execution.entities().asMap(given);
       if (!(source instanceof Map<?, ?> entries)) {
         throw Columns.mismatch("a map", source);
       }
       execution.checkpoint();
       createTokens(execution, entries);
+      NameLookup names = execution.names();
       TreeMap<Integer, @Nullable Object> sorted = new TreeMap<>();
-      entries.forEach((name, value) ->
-          sorted.put(execution.catalog().properties().token((String) name), value));
+      entries.forEach((name, value) -> {
+        if (value != null || withNulls) {
+          sorted.put(names.property((String) name), value);
+        }
+      });
       // Only a name whose value is null is still without a token, and no element has it.
       sorted.remove(Catalog.UNKNOWN);
       return new PropertyMap(
@@ -68,20 +87,18 @@ public sealed interface Properties {
     }
 
     private static void createTokens(Execution execution, Map<?, ?> entries) {
-      List<String> missing = new ArrayList<>();
+      List<String> stored = new ArrayList<>();
       entries.forEach((name, value) -> {
         LabelMarks.requireOrdinary((String) name);
         if (value != null) {
           TokenNames.requireValid((String) name);
-          if (execution.catalog().properties().token((String) name) == Catalog.UNKNOWN) {
-            missing.add((String) name);
-          }
+          stored.add((String) name);
         }
       });
+      List<String> missing = execution.catalog().properties().missing(stored);
       if (!missing.isEmpty()) {
         execution.graph().createTokensForKeys(missing);
-        Tokens tokens = execution.catalog().properties();
-        if (missing.stream().anyMatch(name -> tokens.token(name) == Catalog.UNKNOWN)) {
+        if (!execution.catalog().properties().missing(missing).isEmpty()) {
           throw Misfits.refusal();
         }
       }
