@@ -215,7 +215,7 @@ public final class SimNetwork {
     }
 
     private void take(ByteReader frame) {
-      if (Envelope.open(frame)) {
+      if (Envelope.open(frame, level.supported())) {
         level.received(frame.level());
         receiver.receive(this, frame.readByte(), frame);
       }
@@ -278,8 +278,7 @@ public final class SimNetwork {
           return;
         }
         End accepted =
-            new End(
-                listener.process, new BatchReceiver(listener.process.pacer(), listener.receiver));
+            new End(listener.process, new BatchReceiver(listener.process, listener.receiver));
         accepted.join(this, address.port());
         join(accepted, address.port());
       }

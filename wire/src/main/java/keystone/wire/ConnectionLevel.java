@@ -30,6 +30,10 @@ public final class ConnectionLevel {
     ceiling = Math.min(peer.newest(), own.supported().newest());
   }
 
+  public Levels supported() {
+    return own.supported();
+  }
+
   /** No answer is written at a lower level than its request. */
   public void received(int level) {
     floor = Math.max(floor, level);

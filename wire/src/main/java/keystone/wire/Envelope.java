@@ -2,7 +2,7 @@ package keystone.wire;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.model.io.Level;
+import keystone.model.io.Levels;
 
 /**
  * A message with the format level that it was written at (V3).
@@ -24,9 +24,9 @@ public final class Envelope {
    * Moves to the tag, and says whether this build can read the rest. If not, the message counts as
    * lost: its sender had yet to hear this side's greeting, or of the active level.
    */
-  public static boolean open(ByteReader in) {
+  public static boolean open(ByteReader in, Levels supported) {
     int level = in.readByte();
     in.setLevel(level);
-    return level == Level.NEWEST || level == Level.NEWEST - 1;
+    return supported.contains(level);
   }
 }

@@ -10,6 +10,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.directory.client.HistoryClient;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.node.history.Rebuild;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
@@ -19,7 +21,6 @@ import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
-import keystone.sim.fault.Fault;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.store.StoreSettings;
@@ -38,7 +39,7 @@ abstract class RebuildFixture {
   final Simulation simulation = new Simulation(1);
   final Observer observer = Observer.withoutChecks();
   final List<Statements> proxies = new ArrayList<>();
-  final SimProcess operator = simulation.newProcess("operator");
+  final SimProcess operator = simulation.newProcess("operator", new Levels(1, Level.NEWEST));
   BiPredicate<String, Message> isLost = (_, _) -> false;
   SimCluster cluster;
   List<Machine> victims = List.of();
@@ -49,17 +50,14 @@ abstract class RebuildFixture {
         new SimCluster(
             simulation,
             new Scenario(
-                test.getTags().contains("wide") ? 12 : 5,
-                0,
-                PARTITIONS,
-                2,
-                false,
-                test.getTags().contains("first-level") ? List.of(Fault.UPGRADE) : List.of()),
+                test.getTags().contains("wide") ? 12 : 5, 0, PARTITIONS, 2, false, List.of()),
             NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)),
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     simulation.network().setTap((from, _, message) -> !isLost.test(from, message));
-    cluster.machines().forEach(Machine::start);
+    Levels build =
+        test.getTags().contains("first-level") ? Levels.ONLY_FIRST : Levels.OF_THIS_BUILD;
+    cluster.machines().forEach(machine -> machine.restartAs(build));
     simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 2, LIMIT);
     run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY");
     run("CREATE CONSTRAINT u FOR (a:A) REQUIRE a.u IS UNIQUE");

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
-import keystone.runtime.Pacer;
+import keystone.runtime.Loop;
 import keystone.wire.Envelope;
 import keystone.wire.Message;
 import keystone.wire.Peer;
@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class BatchReceiver implements Receiver {
   private static final int MAX_LINKS = 1 << 16;
 
-  private final Pacer pacer;
+  private final Loop loop;
   private final Receiver receiver;
   private final Map<Integer, Peer> links = new LinkedHashMap<>();
   private @Nullable Period unreturned;
 
-  public BatchReceiver(Pacer pacer, Receiver receiver) {
-    this.pacer = pacer;
+  public BatchReceiver(Loop loop, Receiver receiver) {
+    this.loop = loop;
     this.receiver = receiver;
   }
 
@@ -33,7 +33,7 @@ public final class BatchReceiver implements Receiver {
   public void receive(Peer from, int tag, ByteReader body) {
     if (tag == Period.TAG) {
       unreturned = Period.read(body);
-      pacer.follow(unreturned.nanos());
+      loop.pacer().follow(unreturned.nanos());
       return;
     }
     if (tag != Batch.TAG) {
@@ -47,7 +47,7 @@ public final class BatchReceiver implements Receiver {
       int length = body.readInt();
       ByteReader frame = new ByteReader(body.array(), body.skip(length), length);
       Peer link = links.computeIfAbsent(frame.readVarInt(), number -> new FarLink(from, number));
-      if (Envelope.open(frame)) {
+      if (Envelope.open(frame, loop.level().supported())) {
         receiver.receive(link, frame.readByte(), frame);
       }
     }

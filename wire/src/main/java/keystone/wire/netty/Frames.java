@@ -86,7 +86,7 @@ final class Frames {
   /** The next frame's tag and body, or null if it has not all arrived. */
   @Nullable ByteReader next() {
     ByteReader frame = cut();
-    while (frame != null && (!Envelope.open(frame) || takeAddressee(frame))) {
+    while (frame != null && (!Envelope.open(frame, level.supported()) || takeAddressee(frame))) {
       frame = cut();
     }
     if (frame != null) {

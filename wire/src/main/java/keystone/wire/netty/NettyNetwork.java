@@ -55,7 +55,7 @@ public final class NettyNetwork implements Network {
     private final Predicate<Address> answersTo;
 
     Accepted(NettyLoop loop, Receiver receiver, Predicate<Address> answersTo, Channel channel) {
-      super(loop, new BatchReceiver(loop.pacer(), receiver));
+      super(loop, new BatchReceiver(loop, receiver));
       this.answersTo = answersTo;
       attach(channel);
     }
