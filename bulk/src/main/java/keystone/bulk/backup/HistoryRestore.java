@@ -196,7 +196,7 @@ public final class HistoryRestore implements AutoCloseable {
   }
 
   /**
-   * A rival restore (K14) and a take-bucket (K15) also write before they read, so of two at least
+   * A rival restore (K14) and a take-bucket (B11) also write before they read, so of two at least
    * one sees the other.
    */
   private void recordAsHeir(long own, Map<Long, OwnerRecord> takenOver) {

@@ -37,7 +37,7 @@ public final class BucketTakeover {
   }
 
   /**
-   * Takes them for a copy of the cluster itself, unless it has an heir (K15).
+   * Takes them for a copy of the cluster itself, unless it has an heir (B11).
    *
    * @param ownerEpoch that copy's
    * @param own gives its owner record, as of the call

@@ -6,7 +6,7 @@ import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.store.manifest.BucketLayout;
 
-/** Finds the clusters that were restored in another's place (K15). */
+/** Finds the clusters that were restored in another's place (B11). */
 public final class Heirs {
   private Heirs() {}
 
