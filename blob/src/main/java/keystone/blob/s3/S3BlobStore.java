@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -256,13 +257,14 @@ public final class S3BlobStore implements BlobStore {
   private CompletableFuture<byte[]> store(
       Exchange put,
       Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> guard) {
+    BooleanSupplier isAwaited = () -> isAwaited(endpointOf(put.name));
     UploadTimeout timeout =
-        new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE));
+        new UploadTimeout(put.content().remaining(), () -> get(put.name, 0, 1, PROBE), isAwaited);
     return Retries.of(
         () ->
             timeout.attempt(
                 millis -> guard.apply(() -> send(endpointOf(put.name), put.again(), millis, 0))),
-        () -> isAwaited(endpointOf(put.name)));
+        isAwaited);
   }
 
   private boolean isAwaited(int endpoint) {

@@ -1,9 +1,11 @@
 package keystone.blob.s3;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
+import keystone.blob.Retries;
 
 /**
  * How long one upload may go without sending a byte or being answered. A gateway may take a body
@@ -16,14 +18,18 @@ final class UploadTimeout {
   private final long firstMillis;
   private final long longestMillis;
   private final Supplier<CompletableFuture<?>> probe;
+  private final BooleanSupplier isAwaited;
   private volatile long limitMillis;
 
   /**
    * Makes the limit of a first attempt.
    *
    * @param probe makes a small request of the same server
+   * @param isAwaited as for {@link Retries}. Such an upload may have no third attempt, so its limit
+   *     does not double but goes straight to the longest
    */
-  UploadTimeout(int bytes, Supplier<CompletableFuture<?>> probe) {
+  UploadTimeout(int bytes, Supplier<CompletableFuture<?>> probe, BooleanSupplier isAwaited) {
+    this.isAwaited = isAwaited;
     this.probe = probe;
     longestMillis = S3BlobStore.timeoutMillisFor(bytes);
     firstMillis = Math.min(FIRST_MILLIS, longestMillis);
@@ -44,7 +50,8 @@ final class UploadTimeout {
               .get()
               .handle((_, refusal) -> {
                 boolean answers = refusal == null || !GuardedEndpoint.isSilence(refusal);
-                limitMillis = answers ? Math.min(longestMillis, 2 * usedMillis) : firstMillis;
+                long nextMillis = isAwaited.getAsBoolean() ? longestMillis : 2 * usedMillis;
+                limitMillis = answers ? Math.min(longestMillis, nextMillis) : firstMillis;
                 throw cause;
               });
         });

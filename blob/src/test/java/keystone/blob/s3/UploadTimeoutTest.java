@@ -12,7 +12,15 @@ import org.junit.jupiter.api.Test;
 /** A silent upload is given longer only while the server answers other requests. */
 final class UploadTimeoutTest {
   private Kind probeEnds = Kind.MISSING;
-  private final UploadTimeout timeout = new UploadTimeout(8 << 20, () -> failed(probeEnds));
+  private boolean isAwaited;
+  private final UploadTimeout timeout =
+      new UploadTimeout(8 << 20, () -> failed(probeEnds), () -> isAwaited);
+
+  @Test
+  void aCommandsSecondAttemptHasAllThatTheSlowestLinkNeeds() {
+    isAwaited = true;
+    assertThat(secondsOf(2, Kind.TIMED_OUT)).containsExactly(30L, 539L);
+  }
 
   @Test
   void itDoublesUpToWhatTheSlowestLinkNeeds() {
