@@ -9,7 +9,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +97,7 @@ public final class ProxyServer implements Server, Monitored {
             new NettyNetwork(home),
             settings.directory(),
             settings.advertised(),
+            hostName() + " " + settings.listen(),
             settings.limits(),
             new Workers(planners),
             new Workers(hashers),
@@ -122,6 +127,18 @@ public final class ProxyServer implements Server, Monitored {
               proxyLoop.longSlices()));
     }
     activeLoops = new ActiveLoops(loads, home.nowNanos());
+  }
+
+  /** Linux tells it without a look-up, which can take seconds. */
+  private static String hostName() {
+    try {
+      Path kernels = Path.of("/proc/sys/kernel/hostname");
+      return Files.exists(kernels)
+          ? Files.readString(kernels).strip()
+          : InetAddress.getLocalHost().getHostName();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** Returns once it listens. Until the cluster is up, transactions wait for it. */

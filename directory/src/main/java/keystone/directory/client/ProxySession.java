@@ -19,6 +19,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
@@ -28,6 +29,7 @@ import keystone.wire.directory.ProxyMail;
 import keystone.wire.directory.RecentListings;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.SessionNonce;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
@@ -66,6 +68,7 @@ public final class ProxySession {
   private final TickLink link;
   private final ProxyPost post;
   private final @Nullable Address boltAddress;
+  private final String socket;
   private final LongSupplier oldestSnapshot;
   private final FailedJobs failedJobs;
   private final PacketGap gap;
@@ -97,6 +100,7 @@ public final class ProxySession {
   private int proxies = 1;
   private boolean refused;
   private boolean closed;
+  private boolean advertises = true;
 
   /**
    * Starts to open a session.
@@ -111,6 +115,22 @@ public final class ProxySession {
       List<Address> members,
       @Nullable Address boltAddress,
       LongSupplier oldestSnapshot) {
+    this(loop, network, members, boltAddress, "", oldestSnapshot);
+  }
+
+  /**
+   * As above, for a server.
+   *
+   * @param socket tells it from others that advertise the same, as {@link SessionNonce} says
+   */
+  public ProxySession(
+      Loop loop,
+      Network network,
+      List<Address> members,
+      @Nullable Address boltAddress,
+      String socket,
+      LongSupplier oldestSnapshot) {
+    this.socket = socket;
     this.loop = loop;
     this.link = new TickLink(loop, network, members, new Replies());
     this.post = new ProxyPost(loop, link::post, () -> session);
@@ -124,7 +144,7 @@ public final class ProxySession {
     work =
         new TickLane(loop, 1, WORK, link::roundTripNanos, this::workAllowedAfter, this::sendWork);
     loop.execute(() -> {
-      nonce = loop.random().nextLong();
+      nonce = newNonce();
       sendWork();
       upkeep();
     });
@@ -252,12 +272,30 @@ public final class ProxySession {
     pins = versions;
   }
 
+  /** Has later sessions open as those of a process that takes no clients. */
+  public void stopAdvertising() {
+    advertises = false;
+  }
+
+  /** Whether the directory lists this as serving, or may be about to. */
+  public boolean mayBeServing() {
+    return session == 0
+        || latest.image().knownProxies().stream()
+            .anyMatch(proxy ->
+                proxy.session() == session && proxy.standing() == KnownProxy.Standing.SERVING);
+  }
+
   /** Asks, once, that the session expire now, and stops. Waiting callers are never answered. */
   public void close() {
     closed = true;
     if (session != 0) {
       link.send(tick(work, outbox.work()));
     }
+  }
+
+  private long newNonce() {
+    long random = loop.random().nextLong();
+    return boltAddress == null ? random : SessionNonce.of(socket, random);
   }
 
   /** The packets to spare are the leader's, which answers each lane of every proxy. */
@@ -317,7 +355,7 @@ public final class ProxySession {
         new Witness(image.clusterId(), "", mark, 0, loop.level().supported()),
         session,
         nonce,
-        session == 0 ? boltAddress : null,
+        session == 0 && advertises ? boltAddress : null,
         lane.take(carried.isEmpty() ? 0 : outbox.commandBytes()),
         late,
         link.hearsTooFewFollowers(),
@@ -475,7 +513,7 @@ public final class ProxySession {
     Outbox expired = outbox;
     outbox = new Outbox();
     session = 0;
-    nonce = loop.random().nextLong();
+    nonce = newNonce();
     versions.abandon();
     work.abandon();
     // The image lacks the effects of these commands, so their results wait for the new session.

@@ -69,6 +69,7 @@ final class TickService {
   private final LogNotes logNotes;
   private final RecentDecisions decisions;
   private final Laggards laggards;
+  private final SilentProxies silent;
   private final int position;
   private final Map<Long, Watch> watches = new HashMap<>();
   private final PinGrants pins = new PinGrants();
@@ -92,6 +93,7 @@ final class TickService {
     this.logNotes = logNotes;
     deadlines = new WorkDeadlines(loop, rounds);
     decisions = new RecentDecisions(state);
+    silent = new SilentProxies(state, rounds);
     laggards = new Laggards(loop.nowNanos());
   }
 
@@ -316,6 +318,7 @@ final class TickService {
   void check() {
     long oldest = Math.min(state.version(), pins.review(loop.nowNanos()));
     reviewLaggards();
+    silent.check(loop.nowNanos());
     for (Session session : state.sessions().current()) {
       if (!session.isLive()) {
         continue;

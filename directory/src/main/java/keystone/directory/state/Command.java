@@ -99,6 +99,9 @@ public sealed interface Command {
   /** Every partition has confirmed that it holds nothing pending of this expired session. */
   record RetireSession(long session) implements Command {}
 
+  /** Its silent proxy can no longer come back with its transactions (W18). From level 3. */
+  record WriteOffSession(long session) implements Command {}
+
   /** Moves a type's cutoff, if its retention is due by this time, since 1970 (E2). */
   record MoveCutoff(int type, long nowSeconds) implements Command {}
 

@@ -39,7 +39,7 @@ public final class DirectoryState {
   private final PlacementTable placements;
   private final CatalogTable catalog;
   private final IdLeases ids = new IdLeases();
-  private final SessionTable sessions = new SessionTable();
+  private final SessionTable sessions = new SessionTable(() -> has(Level.THIRD));
   private final Offices offices = new Offices();
   private final LogPositions logPositions = new LogPositions();
 
@@ -313,6 +313,7 @@ public final class DirectoryState {
         catalog.edit(editor -> editor.openAll(session));
       }
       case Command.RetireSession(long session) -> sessions.retire(session);
+      case Command.WriteOffSession(long session) -> sessions.withdraw(session);
       case Command.MoveCutoff(int type, long now) ->
           catalog.edit(editor -> editor.times().moveCutoffs(each -> each == type, now));
       case Command.MoveCutoffs(long now) ->
@@ -387,7 +388,11 @@ public final class DirectoryState {
     if (!has(Level.SECOND)) {
       catalog.lastInheritedId = catalog.lastIndexId;
     }
+    boolean wasBelowThird = !has(Level.THIRD);
     level = next;
+    if (wasBelowThird) {
+      sessions.writeOffByAddress();
+    }
   }
 
   private void change(PartitionRequest request) {

@@ -157,6 +157,10 @@ public final class EntryFormat {
         out.writeByte(14);
         out.writeVarLong(session);
       }
+      case Command.WriteOffSession(long session) -> {
+        out.writeByte(119);
+        out.writeVarLong(session);
+      }
       case Command.SetResident(int partition, boolean resident) -> {
         out.writeByte(16);
         out.writeVarInt(partition);
@@ -226,6 +230,7 @@ public final class EntryFormat {
       case 12 -> new Command.Work(in.readVarLong(), SessionWork.read(in));
       case 13 -> new Command.ExpireSession(in.readVarLong());
       case 14 -> new Command.RetireSession(in.readVarLong());
+      case 119 -> new Command.WriteOffSession(in.readVarLong());
       case 15 -> new Command.IndexProgress(in.readVarInt(), in.readVarInt());
       case 55 -> new Command.DeclareSelective(in.readVarInt());
       case 16 -> new Command.SetResident(in.readVarInt(), in.readBoolean());

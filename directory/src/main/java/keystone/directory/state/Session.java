@@ -2,6 +2,7 @@ package keystone.directory.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -13,6 +14,7 @@ import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.SessionNonce;
 import org.jspecify.annotations.Nullable;
 
 /** One proxy session: its decisions, its finished transactions and its commands' results. */
@@ -86,6 +88,21 @@ public final class Session {
     return boltAddress == null ? null : new KnownProxy(boltAddress, standing, id);
   }
 
+  /** Whether it is a proxy's, and ended with no word from that or a successor (W18). */
+  boolean isSilent() {
+    return boltAddress != null && !isLive() && !withdrawn;
+  }
+
+  boolean sharesAddressWith(Session other) {
+    return Objects.equals(boltAddress, other.boltAddress);
+  }
+
+  /** Whether the two are of one proxy, or of it and its restart. */
+  boolean sharesSocketWith(Session other) {
+    return sharesAddressWith(other) && SessionNonce.shareSocket(nonce, other.nonce);
+  }
+
+  /** Nobody will miss it once it has expired. */
   void withdraw() {
     withdrawn = true;
   }

@@ -1,14 +1,16 @@
 package keystone.directory.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
@@ -37,6 +39,13 @@ public final class SessionTable {
   private long lastId;
   private boolean changed;
 
+  /** From level 3 it says which proxies are silent, and lists all at one address (W18). */
+  private final BooleanSupplier tracksSilence;
+
+  SessionTable(BooleanSupplier tracksSilence) {
+    this.tracksSilence = tracksSilence;
+  }
+
   /** The session, or null if it has been forgotten. */
   public @Nullable Session get(long id) {
     Session session = current.get(id);
@@ -44,10 +53,7 @@ public final class SessionTable {
   }
 
   public @Nullable Session withNonce(long nonce) {
-    return Stream.concat(current.values().stream(), retired.values().stream())
-        .filter(session -> session.nonce() == nonce)
-        .findFirst()
-        .orElse(null);
+    return all().filter(session -> session.nonce() == nonce).findFirst().orElse(null);
   }
 
   /** No session has a higher id yet. */
@@ -92,6 +98,7 @@ public final class SessionTable {
     if (withNonce(nonce) == null) {
       lastId++;
       current.put(lastId, new Session(lastId, nonce, boltAddress, levels));
+      writeOffSucceeded();
       changed = true;
     }
   }
@@ -105,17 +112,45 @@ public final class SessionTable {
   }
 
   void withdraw(long id) {
-    Session session = current.get(id);
+    Session session = get(id);
     if (session != null) {
       session.withdraw();
       changed = true;
     }
   }
 
+  /** For the rise to level 3, before which an address stood for one proxy. */
+  void writeOffByAddress() {
+    writeOff(Session::sharesAddressWith);
+  }
+
+  /** A live session on its socket has its transactions, or shows that its process has ended. */
+  private void writeOffSucceeded() {
+    writeOff(Session::sharesSocketWith);
+  }
+
+  private void writeOff(BiPredicate<Session, Session> succeeds) {
+    all()
+        .filter(this::isMissed)
+        .filter(silent ->
+            current.values().stream()
+                .anyMatch(other -> other.isLive() && succeeds.test(other, silent)))
+        .forEach(Session::withdraw);
+  }
+
+  private boolean isMissed(Session session) {
+    return tracksSilence.getAsBoolean() && session.isSilent();
+  }
+
+  private Stream<Session> all() {
+    return Stream.concat(current.values().stream(), retired.values().stream());
+  }
+
   void expire(long id) {
     Session session = current.get(id);
     if (session != null && session.isLive()) {
       session.enter(Session.Phase.EXPIRED);
+      writeOffSucceeded();
       changed = true;
     }
   }
@@ -127,7 +162,10 @@ public final class SessionTable {
       current.remove(id);
       retired.put(id, session);
       if (retired.size() > RETIRED_KEPT) {
-        retired.remove(retired.keySet().iterator().next());
+        retired.values().stream()
+            .filter(old -> !isMissed(old))
+            .findFirst()
+            .ifPresent(old -> retired.remove(old.id()));
       }
       changed = true;
     }
@@ -140,17 +178,24 @@ public final class SessionTable {
     return was;
   }
 
-  /** Each address once, with the best standing of any session that had it. */
+  /** The live ones, a few other addresses, and the silent ones. */
   List<KnownProxy> proxies() {
-    Set<Address> seen = new HashSet<>();
     List<KnownProxy> all =
-        Stream.concat(current.values().stream(), retired.values().stream())
+        all()
             .flatMap(session -> Stream.ofNullable(session.asProxy()))
             .sorted(Comparator.comparing(KnownProxy::standing))
-            .filter(proxy -> seen.add(proxy.address()))
             .toList();
-    int gone = KnownProxy.addresses(all, KnownProxy.Standing.GONE).size();
-    return all.subList(0, all.size() - Math.max(0, gone - GONE_PROXIES_NAMED));
+    List<KnownProxy> firsts = KnownProxy.firstAtEachAddress(all);
+    List<KnownProxy> listed = new ArrayList<>();
+    (tracksSilence.getAsBoolean() ? all : firsts)
+        .stream().filter(KnownProxy::isLive).forEach(listed::add);
+    firsts.stream().filter(proxy -> !proxy.isLive()).limit(GONE_PROXIES_NAMED).forEach(listed::add);
+    for (KnownProxy proxy : all) {
+      if (isMissed(requireNonNull(get(proxy.session())))) {
+        listed.add(new KnownProxy(proxy.address(), KnownProxy.Standing.SILENT, proxy.session()));
+      }
+    }
+    return List.copyOf(listed);
   }
 
   List<Long> expired() {

@@ -59,6 +59,6 @@ final class DeadConnections {
   }
 
   private static boolean wasNamedAs(KnownProxy earlier, KnownProxy proxy) {
-    return earlier.standing() != Standing.GONE && earlier.address().equals(proxy.address());
+    return earlier.isLive() && earlier.address().equals(proxy.address());
   }
 }

@@ -2,6 +2,7 @@ package keystone.proxy.cluster;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
 import keystone.directory.client.ReadVersion;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.proxy.waiting.Lifeline;
+import keystone.model.io.Level;
 import keystone.wire.Address;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
@@ -21,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Whether a proxy that the directory has given up still has transactions (W18). Nobody can tell a
  * pause from a death, so both sides go by one limit: the others count it as missing for that long,
  * and it ends its transactions if it comes back any later. For one that is leaving, the limit is 0.
+ * The directory times it from level 3. Until then each proxy does, and goes by addresses.
  */
 public final class Absences {
-  public static final long LIMIT_NANOS = Lifeline.PATIENCE_NANOS;
+  private static final long LIMIT_NANOS = KnownProxy.RETURN_NANOS;
 
   private final BooleanSupplier isLeaving;
   private final Runnable onLateReturn;
@@ -56,23 +58,24 @@ public final class Absences {
   public synchronized Census census(long nowNanos) {
     forgetOld(nowNanos);
     return new Census(
-        known.stream()
-            .filter(proxy -> proxy.standing() != Standing.GONE && proxy.session() != session)
-            .toList(),
-        Stream.concat(
-                missedAtNanos.keySet().stream(),
-                unsureSinceNanos == null ? Stream.empty() : gone().stream())
+        known.stream().filter(proxy -> proxy.isLive() && proxy.session() != session).toList(),
+        Stream.of(
+                KnownProxy.addresses(known, Standing.SILENT),
+                missedAtNanos.keySet(),
+                unsureSinceNanos == null ? List.<Address>of() : gone())
+            .flatMap(Collection::stream)
             .toList());
   }
 
   /** Takes each version on the session's loop, with the time at which it was asked for. */
   synchronized void follow(ReadVersion version, long askedAtNanos, long nowNanos) {
+    boolean timesOthers = !version.image().has(Level.THIRD);
     if (version.session() != session) {
       if (session != 0 && (isLeaving.getAsBoolean() || nowNanos - liveAtNanos >= LIMIT_NANOS)) {
         onLateReturn.run();
       }
       // Ids are handed out in turn, so a gap is a session that may have come and gone.
-      if (version.session() > lastKnownSession() + 1) {
+      if (timesOthers && version.session() > lastKnownSession() + 1) {
         unsureSinceNanos = nowNanos;
       }
       session = version.session();
@@ -80,7 +83,7 @@ public final class Absences {
     }
     liveAtNanos += Math.max(0, askedAtNanos - liveAtNanos);
     if (!version.image().knownProxies().equals(known)) {
-      compare(version.image().knownProxies(), nowNanos);
+      compare(version.image().knownProxies(), timesOthers, nowNanos);
     }
     if (unsureSinceNanos != null && gone().isEmpty()) {
       unsureSinceNanos = null;
@@ -96,14 +99,13 @@ public final class Absences {
     return KnownProxy.addresses(known, Standing.GONE);
   }
 
-  private void compare(List<KnownProxy> next, long nowNanos) {
+  private void compare(List<KnownProxy> next, boolean timesOthers, long nowNanos) {
     Set<Address> present =
-        next.stream()
-            .filter(proxy -> proxy.standing() != Standing.GONE)
-            .map(KnownProxy::address)
-            .collect(toSet());
-    KnownProxy.addresses(known, Standing.SERVING)
-        .forEach(each -> missedAtNanos.put(each, nowNanos));
+        next.stream().filter(KnownProxy::isLive).map(KnownProxy::address).collect(toSet());
+    if (timesOthers) {
+      KnownProxy.addresses(known, Standing.SERVING)
+          .forEach(each -> missedAtNanos.put(each, nowNanos));
+    }
     missedAtNanos.keySet().removeAll(present);
     forgetOld(nowNanos);
     known = next;

@@ -51,11 +51,13 @@ public final class DirectoryHub {
       Network network,
       List<Address> members,
       @Nullable Address boltAddress,
+      String socket,
       ListingListener outliers,
       ListingListener values) {
     this.home = home;
     this.boltAddress = boltAddress;
-    this.session = new ProxySession(home, network, members, boltAddress, this::oldestSnapshot);
+    this.session =
+        new ProxySession(home, network, members, boltAddress, socket, this::oldestSnapshot);
     session.tellOfListings(outliers, values);
     history = new HistoryClient(home, network, members, () -> latestImage().clusterId());
   }
@@ -108,6 +110,16 @@ public final class DirectoryHub {
 
   boolean isLeaving() {
     return leaving;
+  }
+
+  /** For when its last transaction has ended. Call it at home. */
+  public void stopAdvertising() {
+    session.stopAdvertising();
+  }
+
+  /** Whether it would be missed if it ended now (W18). Call it at home. */
+  public boolean mayBeServing() {
+    return session.mayBeServing();
   }
 
   /** Ends the session, so that the cluster need not wait for it to expire. Call it at home. */

@@ -88,6 +88,7 @@ final class Departure {
 
   /** Tells whether every transaction ended in time. Any thread may call. */
   CompletableFuture<Boolean> start(BooleanSupplier hasClients) {
+    // The first is the home loop.
     Member member = members.getFirst();
     return Fiber.submit(member.loop, () -> run(member, hasClients));
   }
@@ -111,6 +112,11 @@ final class Departure {
     pollUntil(member, idle, FINISH_NANOS - LAST_BATCH_NANOS);
     ending = true;
     boolean finished = pollUntil(member, idle, LAST_BATCH_NANOS);
+    if (finished) {
+      hub.stopAdvertising();
+    }
+    // A pause may have cost it its session, and the next may be opening already.
+    pollUntil(member, () -> !hub.mayBeServing(), WITHDRAW_NANOS);
     Fiber.sleep(LINGER_NANOS);
     return finished;
   }

@@ -55,11 +55,7 @@ public final class ProxyCore {
     this(home, network, directory, boltAddress, limits, Workers.INLINE, Workers.INLINE, false);
   }
 
-  /**
-   * As above, for a server.
-   *
-   * @param exposed clients must sign in even before there is a user
-   */
+  /** As above, with threads of its own for slow work. */
   public ProxyCore(
       Loop home,
       Network network,
@@ -69,9 +65,29 @@ public final class ProxyCore {
       Workers planners,
       Workers hashers,
       boolean exposed) {
+    this(home, network, directory, boltAddress, "", limits, planners, hashers, exposed);
+  }
+
+  /**
+   * As above, for a server.
+   *
+   * @param socket its host's name and the address that it listens on
+   * @param exposed clients must sign in even before there is a user
+   */
+  public ProxyCore(
+      Loop home,
+      Network network,
+      List<Address> directory,
+      @Nullable Address boltAddress,
+      String socket,
+      TransactionLimits limits,
+      Workers planners,
+      Workers hashers,
+      boolean exposed) {
     OutlierFilters outliers = new OutlierFilters();
     RecentValues values = new RecentValues();
-    DirectoryHub hub = new DirectoryHub(home, network, directory, boltAddress, outliers, values);
+    DirectoryHub hub =
+        new DirectoryHub(home, network, directory, boltAddress, socket, outliers, values);
     shared =
         new ProcessServices(
             hub,

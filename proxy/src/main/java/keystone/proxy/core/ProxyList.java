@@ -15,9 +15,9 @@ import keystone.wire.directory.KnownProxy.Standing;
 record ProxyList(DirectoryHub hub, DirectoryAccess directory, Watchdog watchdog) {
   private static final long ROUTE_WAIT_MILLIS = 500;
 
-  /** Without waiting. */
+  /** As drivers see them, without waiting. */
   List<KnownProxy> lastKnown() {
-    return directory.latestImage().knownProxies();
+    return KnownProxy.firstAtEachAddress(directory.latestImage().knownProxies());
   }
 
   /** Empty if there has only ever been this one. It blocks the calling fiber. */

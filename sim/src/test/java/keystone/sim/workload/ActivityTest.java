@@ -2,29 +2,32 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.time.Duration;
 import java.util.Map;
-import keystone.directory.client.ProxySession;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.sim.cluster.Machine;
-import keystone.simkit.SimProcess;
-import keystone.wire.Address;
 import keystone.wire.directory.ProxyMail;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proxy 0 is asked about what runs on proxy 1. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class ActivityTest {
   private static final String COUNT_ANAS =
       "SHOW TRANSACTIONS YIELD username WHERE username = 'ana' RETURN count(*)";
 
-  private final CalmCluster cluster = new CalmCluster(2);
+  private final CalmCluster cluster;
 
   /** The process of proxy 0, in the order in which they started. */
   private int asker;
+
+  ActivityTest(boolean isFinalized) {
+    cluster = isFinalized ? new CalmCluster(2) : CalmCluster.beforeUpgrade(2);
+  }
 
   @BeforeEach
   void createUsers() {
@@ -149,7 +152,6 @@ final class ActivityTest {
   }
 
   @Test
-  @Tag("known-issue")
   void norIfThePauseOutlastsItsWaitForDrivers() {
     Machine proxy = cluster.cluster.proxies().getLast();
     proxy.stop();
@@ -161,11 +163,7 @@ final class ActivityTest {
     cluster.runUntil(() -> !proxy.isRunning());
     cluster.simulation.runFor(Duration.ofSeconds(3));
 
-    String outcome = cluster.outcome(0, cluster.identityOf("root"), COUNT_ANAS);
-
-    assertThat(outcome).matches("\\[0]|.*fallen silent.*");
-    assumeFalse(
-        outcome.contains("fallen silent"), "Known issue: its last session is not withdrawn");
+    assertThat(as("root", COUNT_ANAS)).isEqualTo("[0]");
   }
 
   @Test
@@ -207,22 +205,6 @@ final class ActivityTest {
     });
 
     assertThat(as("root", COUNT_ANAS)).startsWith("UNAVAILABLE").contains("proxy-1");
-  }
-
-  @Test
-  @Tag("known-issue")
-  void aSecondProxyAtOneAddressIsAskedToo() {
-    Address taken = cluster.administer(each -> each.image().proxies().getLast());
-    SimProcess mute = cluster.simulation.newProcess("twin");
-    ProxySession session =
-        new ProxySession(
-            mute, mute, cluster.cluster.directoryAddresses(), taken, () -> Long.MAX_VALUE);
-    cluster.runUntil(() -> session.latest().session() != 0);
-
-    String shown = as("root", COUNT_ANAS);
-
-    assumeFalse(shown.equals("[0]"), "Known issue: the directory lists each address once");
-    assertThat(shown).startsWith("UNAVAILABLE");
   }
 
   @Test
