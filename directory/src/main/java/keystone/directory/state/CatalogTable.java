@@ -61,11 +61,19 @@ final class CatalogTable {
 
   void edit(Consumer<CatalogEditor> change) {
     CatalogEditor editor = new CatalogEditor(catalog, version);
+    if (has(Level.THIRD)) {
+      editor.uniques().avoidFirstLabels(inheritedLabels());
+    }
     change.accept(editor);
     if (has(Level.SECOND)) {
-      editor.uniques().spareCheckAfter(lastInheritedId);
+      editor.uniques().spareCheckAfter(inheritedLabels());
     }
     catalog = editor.result();
+  }
+
+  /** Each constraint took the first free label, so no more were used than ids, or than places. */
+  private int inheritedLabels() {
+    return has(Level.THIRD) ? Math.min(lastInheritedId, Unique.MAX_COUNT) : lastInheritedId;
   }
 
   /** Takes back all of the changes if one is refused. */

@@ -29,6 +29,9 @@ final class Uniques {
   private final Catalog old;
   private final List<Unique> all;
 
+  /** An earlier release may have left stray entries under so many labels. */
+  private int avoidedLabels;
+
   Uniques(Catalog old) {
     this.old = old;
     this.all = new ArrayList<>(old.uniques());
@@ -180,13 +183,14 @@ final class Uniques {
     }
   }
 
-  /**
-   * Spares those whose entries' label no earlier release can have written (U11). Each constraint
-   * took the first free label, so no more were used than ids.
-   */
-  void spareCheckAfter(int lastInheritedId) {
+  void avoidFirstLabels(int count) {
+    avoidedLabels = count;
+  }
+
+  /** Spares those whose entries' label no earlier release can have written (U11). */
+  void spareCheckAfter(int inheritedLabels) {
     all.replaceAll(unique ->
-        unique.entryLabel() - Unique.FIRST_ENTRY_LABEL >= lastInheritedId && unique.needsCheck()
+        unique.entryLabel() - Unique.FIRST_ENTRY_LABEL >= inheritedLabels && unique.needsCheck()
             ? unique.withSlices(Slices.ALL_DONE)
             : unique);
   }
@@ -225,7 +229,7 @@ final class Uniques {
 
   void renumberUnfinished(IntSupplier newIds) {
     all.replaceAll(unique ->
-        unique.isReady() && !unique.needsCheck()
+        unique.isComplete()
             ? unique
             : unique.anew(newIds.getAsInt(), unique.entryLabel(), unique.state()));
   }
@@ -281,7 +285,7 @@ final class Uniques {
   private int freeEntryLabel() {
     BitSet taken = new BitSet();
     all.forEach(unique -> taken.set(unique.entryLabel() - Unique.FIRST_ENTRY_LABEL));
-    return Unique.FIRST_ENTRY_LABEL + taken.nextClearBit(0);
+    return Unique.FIRST_ENTRY_LABEL + taken.nextClearBit(avoidedLabels);
   }
 
   private static Map<Integer, Unique.State> statesOf(List<Unique> uniques) {

@@ -107,6 +107,15 @@ final class UncheckedEntriesTest {
     assertThat(scans("CREATE (:Person {id: 10, mail: 10})")).isFalse();
   }
 
+  @Test
+  void aNewConstraintNeedsNoCheckThoughAnOldOnesLabelIsFree() {
+    run("DROP CONSTRAINT mail");
+    cluster.runUntil(() -> cluster.catalog().uniques().size() == 2);
+    run("CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE");
+
+    assertThat(scans(LOOKUP)).isFalse();
+  }
+
   private boolean scans(String statement) {
     cluster.messages.clear();
     cluster.run(0, statement);
