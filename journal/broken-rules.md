@@ -327,7 +327,6 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | K3 | A checkpoint's pin ends while its description stays | The simulator |
 | K3b | A description of an earlier owner epoch stays while its version is later | `KeptHistoryTest` |
 | K3c | A description stays for another checkpoint of its entry | `CheckpointTest` |
-| K5r | A checkpoint from during a rebuild is read by its entries | `RebuildHistoryTest` |
 | K8a | A node deletes an inherited object before its release | `KeptHistoryTest` |
 | K8b | A sweep deletes inherited objects that are in use | `KeptHistoryTest` |
 | K8c | A restore in place takes over only those that the bucket's records of heirs name | `SharedBucketsTest` |
@@ -494,6 +493,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | U2b | A constraint that is still being built refuses a write for good | `WriteBesideBuildTest` |
 | U3a | A lookup uses entries while they are being built | The simulator |
 | U3b | A lookup misses what its own statement has written | `UniqueLookupsTest` |
+| U3c | A lookup uses entries that are not checked yet | `UncheckedEntriesTest` |
+| U3d | A plan outlives the end of a check | `UncheckedEntriesTest` |
 | U4a | A write planned before a change of state may commit | The simulator |
 | U4b | A write planned before a label became a second one may commit | `UniqueRaceTest` |
 | U5a | A build passes over duplicates | The simulator |
@@ -509,6 +510,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | U10 | A commit does not wait for required properties | `ConstraintKindsTest` |
 | U11 | An earlier release's constraint is spared its check | `InheritedSchemaTest` |
 | U11r | A backup's constraint is spared its check | `InheritedSchemaTest` |
+| U11w | A write goes by entries that are not checked yet | `UncheckedEntriesTest` |
+| U5w | A client is not told what another proxy has found | `UniqueRaceTest` |
 | V2a | A process writes its build's own level | The simulator |
 | V2b | A storage node never hears of a rise | The simulator |
 | V2c | A proxy never hears of a rise | The simulator |
@@ -570,6 +573,9 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | W18b | A proxy counts as having no transactions as soon as it is given up | `ActivityTest` |
 | W18c | A proxy that is leaving goes on with its transactions, though nobody missed it | `ActivityTest` |
 | W18d | A proxy misses only those that it has seen given up | `ActivityTest` |
+| W18e | Only one proxy at each address is asked | `SharedAddressTest` |
+| W18f | Another proxy at its address is taken for a silent one's restart | `SharedAddressTest` |
+| W18g | A silent proxy is written off while it can still come back | `ActivityTest` |
 | X1a | A flush does not say that it hides older rows | `ErasureTest` |
 | X1b | A manifest counts as purged before its flush has passed the version | `ErasureTest` |
 | X1c | A segment counts as purged while it holds rows whose tombstones have been dropped | `MergeStepsTest` |

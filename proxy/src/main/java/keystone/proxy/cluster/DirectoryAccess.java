@@ -205,6 +205,10 @@ public final class DirectoryAccess {
     toHome.send(() -> hub.session().report(failure));
   }
 
+  public FailedBuilds failedBuilds() {
+    return hub.failedBuilds();
+  }
+
   public void finished(TransactionId id) {
     toHome.send(() -> hub.session().finished(id));
   }

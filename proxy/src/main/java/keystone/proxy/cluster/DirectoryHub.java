@@ -30,6 +30,7 @@ public final class DirectoryHub {
   private final ProxySession session;
   private final HistoryClient history;
   private final RunningSnapshots running = new RunningSnapshots();
+  private final FailedBuilds failedBuilds = new FailedBuilds();
   private final Editions catalogs = Editions.withCutoffs();
   private final Editions schemas = Editions.withoutCutoffs();
   private final List<Snapshot> ofCheckpoints = new ArrayList<>();
@@ -125,6 +126,10 @@ public final class DirectoryHub {
   /** Ends the session, so that the cluster need not wait for it to expire. Call it at home. */
   public void close() {
     session.close();
+  }
+
+  FailedBuilds failedBuilds() {
+    return failedBuilds;
   }
 
   Loop home() {

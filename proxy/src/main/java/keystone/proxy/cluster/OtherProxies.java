@@ -2,6 +2,7 @@ package keystone.proxy.cluster;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import keystone.model.io.Level;
 import keystone.runtime.Fiber;
 import keystone.wire.directory.KnownProxy;
 
@@ -21,6 +22,16 @@ public record OtherProxies(DirectoryHub hub) {
         .tellOfVersions((version, askedAtNanos) ->
             absences.follow(version, askedAtNanos, hub.home().nowNanos()));
     return absences;
+  }
+
+  /** This proxy's own, for its answers. */
+  public FailedBuilds failedBuilds() {
+    return hub.failedBuilds();
+  }
+
+  /** Whether all of them support a level, and know its questions. */
+  public boolean have(Level level) {
+    return hub.latestImage().has(level);
   }
 
   /** Empty until the directory has listed this proxy. */

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
+import keystone.model.io.Level;
 import keystone.proxy.access.UserSet;
 import keystone.proxy.cluster.Absences;
 import keystone.proxy.cluster.OtherProxies;
@@ -50,6 +52,7 @@ public final class Activity {
   private static final String TRANSACTIONS = "transactions";
   private static final String TERMINATE = "terminate";
   private static final String COSTS = "costs";
+  private static final String FAILED_BUILD = "build";
 
   /** The rows of the proxies that answered, and the failure of any that did not. */
   private record Answers(
@@ -131,16 +134,29 @@ public final class Activity {
     if (roster.terminate(id, users)) {
       return true;
     }
+    return findOnOthers(
+            List.of(TERMINATE, users.others(), users.exceptions(), Strings.cut(id, MAX_FIELD_SIZE)),
+            lifeline)
+        .isPresent();
+  }
+
+  /** What some proxy has found that breaks a constraint, or null. Throws if that is not known. */
+  public @Nullable String whyBuildFailed(int constraint, Lifeline lifeline) {
+    String own = others.failedBuilds().reasonFor(constraint);
+    if (own != null || !others.have(Level.THIRD)) {
+      return own;
+    }
+    return findOnOthers(List.of(FAILED_BUILD, (long) constraint), lifeline)
+        .map(row -> (String) row.getFirst())
+        .orElse(null);
+  }
+
+  /** Any proxy's row. There is none only if all have said so. */
+  private Optional<List<?>> findOnOthers(List<?> question, Lifeline lifeline) {
     Absences.Census census = absences.census(home.nowNanos());
-    Answers answers =
-        ask(
-            census.present(),
-            _ ->
-                List.of(
-                    TERMINATE, users.others(), users.exceptions(), Strings.cut(id, MAX_FIELD_SIZE)),
-            lifeline);
-    boolean found = answers.rows().findAny().isPresent();
-    if (!found) {
+    Answers answers = ask(census.present(), _ -> question, lifeline);
+    Optional<List<?>> found = answers.rows().findAny();
+    if (found.isEmpty()) {
       answers.requireWhole();
       census.requireNoneMissing();
     }
@@ -219,6 +235,10 @@ public final class Activity {
       return encode(
           costs.list((String) question.get(1), home.epochMillis()).stream()
               .map(StatementCost::values));
+    }
+    if (question.getFirst().equals(FAILED_BUILD)) {
+      String reason = others.failedBuilds().reasonFor(Math.toIntExact((Long) question.get(1)));
+      return encode(Stream.ofNullable(reason).map(List::of));
     }
     UserSet users = new UserSet((Boolean) question.get(1), (List<?>) question.get(2));
     if (question.getFirst().equals(TERMINATE)) {

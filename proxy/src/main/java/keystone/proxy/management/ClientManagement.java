@@ -251,7 +251,12 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         draft.add(plan.apply(draft));
         CatalogCommit commit =
             new CatalogCommit(
-                administration, draft, guard, caller.lifeline(), caller::reviewRights);
+                administration,
+                draft,
+                guard,
+                caller.lifeline(),
+                caller::reviewRights,
+                services.activity()::whyBuildFailed);
         caller.publish(draft, commit::publishAlone);
         caller.effects().note(Extent.ADMINISTRATIVE_CALL);
         // The statement goes on.

@@ -45,13 +45,14 @@ public final class CatalogCommit {
       CatalogDraft draft,
       SettingGuard guard,
       Lifeline lifeline,
-      Runnable reviewRights) {
+      Runnable reviewRights,
+      UniqueBuilds.Finders finders) {
     this.administration = administration;
     this.draft = draft;
     this.guard = guard;
     this.lifeline = lifeline;
     this.reviewRights = reviewRights;
-    this.uniques = new UniqueBuilds(administration, lifeline);
+    this.uniques = new UniqueBuilds(administration, lifeline, finders);
   }
 
   /** For a transaction whose writes are prepared. It changes no constraints. */

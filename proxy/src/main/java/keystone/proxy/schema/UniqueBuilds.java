@@ -1,5 +1,6 @@
 package keystone.proxy.schema;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -19,6 +20,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.UniqueCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds constraints. The commit that creates one works on its build and waits for it. Every proxy
@@ -35,20 +37,28 @@ public final class UniqueBuilds {
   private final Administration administration;
 
   private final Lifeline statement;
+  private final Finders finders;
+
+  /** Asks the proxies whether one has found data that breaks a constraint. */
+  public interface Finders {
+    /** Null if none has. It throws as unavailable if one that may have does not answer. */
+    @Nullable String reasonFor(int constraint, Lifeline lifeline);
+  }
 
   /** Whether it has asked to be the worker of the build that it has joined. */
   private boolean hasTakenOver;
 
   /** Takes the lifeline of the statement that waits, whose end stops the wait. */
-  UniqueBuilds(Administration administration, Lifeline statement) {
+  UniqueBuilds(Administration administration, Lifeline statement, Finders finders) {
     this.administration = administration;
 
     this.statement = statement;
+    this.finders = finders;
   }
 
-  /** For a command, whose waits nothing ends. */
+  /** For a command, whose waits nothing ends, and whose builds nobody else ends. */
   public static UniqueBuilds forCommand(Administration administration) {
-    return new UniqueBuilds(administration, administration.lifeline());
+    return new UniqueBuilds(administration, administration.lifeline(), (_, _) -> null);
   }
 
   /** Returns its id once the constraint is ready. The sender throws unless it has been declared. */
@@ -142,7 +152,25 @@ public final class UniqueBuilds {
     if (built == null || !built.isReady()) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_CREATION_FAILED,
-          "The constraint was dropped while it was being built, or another proxy found duplicates");
+          requireNonNullElse(
+              reasonFoundElsewhere(id),
+              "The constraint was dropped while it was being built, or another proxy found duplicates"));
+    }
+  }
+
+  /** Its entries are being deleted, and the duplicates may have gone, so only the finder knows. */
+  private @Nullable String reasonFoundElsewhere(int id) {
+    try {
+      while (true) {
+        try {
+          return finders.reasonFor(id, statement);
+        } catch (KeystoneException _) {
+          statement.sleep(PAUSE_NANOS);
+        }
+      }
+    } catch (KeystoneException _) {
+      // The statement has ended, but its build has failed all the same.
+      return null;
     }
   }
 

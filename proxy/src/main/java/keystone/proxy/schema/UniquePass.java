@@ -126,7 +126,7 @@ final class UniquePass {
     } catch (KeystoneException e) {
       // The duplicates may have gone since, and let another pass finish.
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED
-          || tryToDrop()
+          || tryToDrop(e)
           || administration.image().catalog().declaredUniques().stream()
               .noneMatch(unique -> unique.id() == id)) {
         throw e;
@@ -136,7 +136,8 @@ final class UniquePass {
   }
 
   /** It first frees any key that the constraint was declared under, in case it dies then (W30). */
-  private boolean tryToDrop() {
+  private boolean tryToDrop(KeystoneException cause) {
+    administration.noteFailedBuild(id, String.valueOf(cause.getMessage()));
     Unique unique = administration.latestCatalog().unique(id);
     if (unique != null
         && unique.state() == Unique.State.BUILDING

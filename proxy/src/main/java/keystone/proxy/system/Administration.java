@@ -271,6 +271,11 @@ public final class Administration implements Transactor, AutoCloseable {
     directory.report(failure);
   }
 
+  /** Keeps the reason for the other clients that wait for that constraint. */
+  public void noteFailedBuild(int constraint, String reason) {
+    directory.failedBuilds().add(constraint, reason, loop);
+  }
+
   @Override
   public void spawn(Consumer<Transactor> job) {
     Fiber.start(

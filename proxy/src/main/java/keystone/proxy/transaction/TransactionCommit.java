@@ -79,7 +79,13 @@ final class TransactionCommit {
     CatalogDraft draft = attempt.draft();
     try (Administration administration = client.services().administer()) {
       CatalogCommit commit =
-          new CatalogCommit(administration, draft, guard, client.lifeline(), client::reviewRights);
+          new CatalogCommit(
+              administration,
+              draft,
+              guard,
+              client.lifeline(),
+              client::reviewRights,
+              client.services().activity()::whyBuildFailed);
       if (writes != null) {
         return client.publish(draft, () -> commit.publishWith(writes, attempt.writes()));
       }

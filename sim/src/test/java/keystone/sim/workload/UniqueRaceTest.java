@@ -4,8 +4,6 @@ import static keystone.sim.workload.CalmCluster.autoCommit;
 import static keystone.sim.workload.CalmCluster.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +32,6 @@ import keystone.simkit.SimNetwork.Uplink;
 import keystone.wire.directory.UniqueCommand;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -217,7 +214,6 @@ class UniqueRaceTest {
   }
 
   @Test
-  @Tag("known-issue")
   void duplicatesAreNamedToEachOfTwoClientsThatWait() {
     cluster.run(0, "MATCH (p:Person) SET p.mail = 'twice'");
     CompletableFuture<String> first = joinABuildThatIsHeld(TransactionOptions.DEFAULT_TIMEOUT);
@@ -225,10 +221,30 @@ class UniqueRaceTest {
     assertThatThrownBy(() -> cluster.run(1, REPEAT)).hasStackTraceContaining("`mail` = 'twice'");
     cluster.simulation.network().setTap((_, _, _) -> true);
 
-    Throwable failure = catchThrowable(() -> cluster.await(first));
+    assertThatThrownBy(() -> cluster.await(first)).hasStackTraceContaining("`mail` = 'twice'");
+  }
 
-    assertThat(failure).hasMessageContaining("The constraint ");
-    assumeTrue(failure.toString().contains("'twice'"), "Known issue: only the finder names them");
+  @Test
+  void andToOneThatWasPausedMeanwhileThoughTheyHaveGoneSince() {
+    cluster.run(0, "MATCH (p:Person) SET p.mail = 'twice'");
+    CompletableFuture<String> repeat = joinABuildThatIsHeld(TransactionOptions.DEFAULT_TIMEOUT);
+    cluster.cluster.proxies().getFirst().pause();
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.runUntil(() -> cluster.catalog().uniques().isEmpty());
+    cluster.run(1, "MATCH (p:Person) REMOVE p.mail");
+    cluster.cluster.proxies().getFirst().resume();
+
+    assertThatThrownBy(() -> cluster.await(repeat)).hasStackTraceContaining("`mail` = 'twice'");
+  }
+
+  @Test
+  void aDropEndsTheWaitAndTheBuild() {
+    CompletableFuture<String> repeat = joinABuildThatIsHeld(TransactionOptions.DEFAULT_TIMEOUT);
+    cluster.run(1, "DROP CONSTRAINT mail");
+    cluster.simulation.network().setTap((_, _, _) -> true);
+
+    assertThatThrownBy(() -> cluster.await(repeat)).hasStackTraceContaining("was dropped");
+    assertThat(cluster.catalog().declaredUniques()).isEmpty();
   }
 
   private void holdOnlyTheReadsOfProxy0() {
