@@ -119,7 +119,7 @@ final class PartitionCapture {
         (position, before) -> {
           VertexId vertex = vertices.get(position);
           PropertyMap after = TransactionChanges.apply(transaction.rows().get(vertex), before);
-          long order = (long) data.id() << Integer.SIZE | position;
+          long order = commit.schema().orderOf(transaction.version(), data.id(), position);
           if (before != null && after != null && commit.relabels(vertex)) {
             RelabelledVertex relabelled =
                 new RelabelledVertex(commit, vertex, order, before, after);

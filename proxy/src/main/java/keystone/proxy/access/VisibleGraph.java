@@ -190,6 +190,11 @@ final class VisibleGraph implements Visibility {
   }
 
   @Override
+  public boolean mayHideProperties() {
+    return !label(ReadSpec.ANY_LABEL).alwaysWholeRows();
+  }
+
+  @Override
   public boolean goesByMarks(int label) {
     return label(label).byMarks();
   }

@@ -3,6 +3,7 @@ package keystone.proxy.attempt;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.IdLeases;
+import keystone.proxy.feed.CheckpointLevels;
 import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.read.ReadRouter;
 import keystone.runtime.Loop;
@@ -14,4 +15,5 @@ public record GraphServices(
     ReadRouter reads,
     IdLeases ids,
     MemoryBudget memory,
-    OutlierFilters outliers) {}
+    OutlierFilters outliers,
+    CheckpointLevels checkpoints) {}

@@ -17,6 +17,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.wire.history.Checkpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,8 @@ final class Present implements RawGraph.Today {
   /** Null until it is read, which few users' rights call for. */
   private @Nullable ReadView view;
 
-  /** Whether the checkpoint is known to have been listed at the view's version. */
-  private boolean wasListed;
+  /** Whether the checkpoint is known to have all its endings at the view's version. */
+  private boolean isChecked;
 
   Present(
       GraphServices services,
@@ -64,17 +65,30 @@ final class Present implements RawGraph.Today {
       view = viewOf.apply(services.directory().awaitSnapshot(lifeline));
       view.willOnlyRead();
     }
-    // Its records of endings may go as soon as it is no longer listed.
-    wasListed = wasListed || isListed();
-    if (!wasListed) {
-      throw new KeystoneException(ErrorCode.ARGUMENT, "The checkpoint has ended");
+    if (!isChecked) {
+      requireEndingsKept();
+      isChecked = true;
     }
     return services.reads().open(view, spec, input, List.of());
   }
 
-  private boolean isListed() {
+  /**
+   * They may go once the checkpoint is no longer listed, and the first level may have made none.
+   */
+  private void requireEndingsKept() {
+    long clusterId = services.directory().latestImage().clusterId();
+    if (services.checkpoints().isOfFirstLevel(clusterId, listed(), lifeline, this::listed)) {
+      throw new KeystoneException(
+          ErrorCode.FORBIDDEN,
+          "This user may not read these nodes at this checkpoint. Its sight goes by their second labels, and the checkpoint is from before the labels of deleted nodes were kept. Use a later one");
+    }
+  }
+
+  private Checkpoint listed() {
     return services.directory().askHistory(HistoryClient::look, lifeline).state().listed().stream()
-        .anyMatch(checkpoint -> checkpoint.version() == pastVersion);
+        .filter(checkpoint -> checkpoint.version() == pastVersion)
+        .findFirst()
+        .orElseThrow(() -> new KeystoneException(ErrorCode.ARGUMENT, "The checkpoint has ended"));
   }
 
   void release() {

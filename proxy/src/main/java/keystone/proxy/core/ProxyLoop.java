@@ -18,6 +18,7 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.IdLeases;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.feed.ArchiveLinks;
+import keystone.proxy.feed.CheckpointLevels;
 import keystone.proxy.locate.Refresher;
 import keystone.proxy.management.ManagementServices;
 import keystone.proxy.management.Roster;
@@ -72,9 +73,16 @@ public final class ProxyLoop implements Database {
     sharing = new FilterSharing(loop, network, directory);
     committer =
         new Committer(loop, network, directory, reads::relayTo, process.limits().roundBytes());
+    ArchiveLinks archive = new ArchiveLinks(loop, network, directory, process.memory());
     graph =
         new GraphServices(
-            loop, directory, reads, new IdLeases(directory), process.memory(), process.outliers());
+            loop,
+            directory,
+            reads,
+            new IdLeases(directory),
+            process.memory(),
+            process.outliers(),
+            new CheckpointLevels(archive));
     watchdog = new Watchdog(loop);
     admission =
         new Admission(loop, process.teams(), process.limits().runningPerLoop(), directory::refresh);
@@ -84,7 +92,7 @@ public final class ProxyLoop implements Database {
         new ManagementServices(
             loop,
             directory,
-            new ArchiveLinks(loop, network, directory, process.memory()),
+            archive,
             this::administer,
             refresher,
             process.activity(),

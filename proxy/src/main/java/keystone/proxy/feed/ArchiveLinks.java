@@ -18,6 +18,7 @@ import keystone.wire.directory.NodeInfo;
 import keystone.wire.history.ReadArchive;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.StorageTags;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's way to the archive's objects, through any storage node. Use it on that loop only. */
 public final class ArchiveLinks {
@@ -38,7 +39,11 @@ public final class ArchiveLinks {
 
   /** Asks one node. The result is empty if that one could not read the bytes. */
   CompletableFuture<Optional<byte[]>> read(
-      String name, int offset, int sizeBytes, Lifeline lifeline) {
+      String name,
+      int offset,
+      int sizeBytes,
+      ReadArchive.@Nullable Described described,
+      Lifeline lifeline) {
     List<NodeInfo> nodes =
         directory.latestImage().nodes().stream()
             .filter(node -> node.alive() && !node.isBenched())
@@ -53,7 +58,9 @@ public final class ArchiveLinks {
     return calls
         .start(
             node.toString(),
-            (id, _) -> link.send(new ReadArchive(id, team, timeoutMillis, name, offset, sizeBytes)))
+            (id, _) ->
+                link.send(
+                    new ReadArchive(id, team, timeoutMillis, name, offset, sizeBytes, described)))
         .handle((reply, _) ->
             Optional.ofNullable(reply)
                 .filter(answer -> answer.status() == ShardOrder.Status.DONE)

@@ -11,6 +11,8 @@ import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.history.Epoch;
 import keystone.wire.history.EpochLinks;
+import keystone.wire.history.ReadArchive;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and fetches the archive's logged epochs for one query (D4). Its methods block the fiber.
@@ -27,7 +29,11 @@ final class ArchiveReader implements FeedFile.Store {
 
   /** Part of an object, whose first piece has been asked for. */
   private record Fetch(
-      String name, int offset, int sizeBytes, CompletableFuture<Optional<byte[]>> firstPiece) {}
+      String name,
+      int offset,
+      int sizeBytes,
+      ReadArchive.@Nullable Described described,
+      CompletableFuture<Optional<byte[]>> firstPiece) {}
 
   /** What runs after a failed read throws if there is no point in another. */
   ArchiveReader(ArchiveLinks links, Lifeline lifeline, Runnable afterFailure) {
@@ -53,8 +59,13 @@ final class ArchiveReader implements FeedFile.Store {
             name,
             offset,
             sizeBytes,
-            links.read(name, offset, Math.min(sizeBytes, PIECE_BYTES), lifeline));
+            null,
+            links.read(name, offset, Math.min(sizeBytes, PIECE_BYTES), null, lifeline));
     return () -> finish(fetch);
+  }
+
+  int levelOf(ReadArchive.Described described) {
+    return finish(new Fetch("", 0, 1, described, links.read("", 0, 1, described, lifeline)))[0];
   }
 
   private byte[] finish(Fetch fetch) {
@@ -79,6 +90,7 @@ final class ArchiveReader implements FeedFile.Store {
               fetch.name,
               fetch.offset + object.position(),
               Math.min(object.remaining(), PIECE_BYTES),
+              fetch.described,
               lifeline);
     }
   }

@@ -8,14 +8,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
+import keystone.model.io.Level;
+import keystone.model.value.ElementIds;
 import keystone.model.value.Seal;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeFeed;
@@ -30,6 +31,8 @@ public final class FeedEvents {
   private final FeedAccess access;
 
   private final Predicate<Author> showsMetadataOf;
+  private final ShardRange shard;
+  private final boolean mayHideKeys;
   private final FeedRecords records;
   private final Map<FeedKey, FeedRecord.End> ends = new HashMap<>();
   private final Seal seal;
@@ -45,21 +48,12 @@ public final class FeedEvents {
 
     this.showsMetadataOf = showsMetadataOf;
     ClusterImage cluster = access.directory().latestImage();
-    int partitions = cluster.partitionCount();
-    if (shard.number() < 0 || shard.number() >= shard.count() || shard.count() > partitions) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT,
-          "There can be from 1 to %d shards, which are numbered from 0".formatted(partitions));
-    }
+    this.shard = ShardRange.of(shard, cluster.partitionCount());
     seal = Cursor.sealOf(cluster);
     cursor = Cursor.parse(from, cluster, seal);
     cursor.requireSameNaming(access.sight());
-    records =
-        new FeedRecords(
-            access,
-            cursor,
-            (int) (shard.number() * partitions / shard.count()),
-            (int) ((shard.number() + 1) * partitions / shard.count()) - 1);
+    mayHideKeys = !this.shard.isWhole() && access.sight().mayHideProperties();
+    records = new FeedRecords(access, cursor, this.shard, mayHideKeys);
   }
 
   /**
@@ -113,8 +107,12 @@ public final class FeedEvents {
         WriteScope imported = origin.imported();
         yield imported != null && cursor.key().isBefore(key) ? subjects().of(imported) : null;
       }
-      case VERTEX_CREATED, VERTEX_UPDATED, VERTEX_DELETED ->
-          subjects().of(key.kind(), FeedRecord.Vertex.read(body), requireNonNull(origin));
+      case VERTEX_CREATED, VERTEX_UPDATED, VERTEX_DELETED -> {
+        FeedRecord.Vertex vertex = FeedRecord.Vertex.read(body);
+        yield isInShard(vertex.id())
+            ? subjects().of(key.kind(), vertex, requireNonNull(origin))
+            : null;
+      }
       case EDGE_CREATED, EDGE_UPDATED, EDGE_DELETED -> takeEdgePart(key, body);
       case EXPIRY -> {
         origin = null;
@@ -135,6 +133,9 @@ public final class FeedEvents {
       return null;
     }
     FeedRecord.Edge rows = FeedRecord.Edge.read(body);
+    if (!isInShard(rows.start())) {
+      return null;
+    }
     return subjects()
         .of(
             new Subjects.EdgeParts(
@@ -145,6 +146,25 @@ public final class FeedEvents {
                 records.expiryAt(key, rows.type()),
                 records.isOfFirstLevel()),
             requireNonNull(origin));
+  }
+
+  /** A partition would tell of a hidden key, so such a vertex's place takes the secret (D13). */
+  private boolean isInShard(VertexId vertex) {
+    if (!mayHideKeys) {
+      return true;
+    }
+    Subjects subjects = subjects();
+    if (subjects.hidesKeyOf(vertex, requireNonNull(origin))) {
+      if (records.isOfAllPartitions()) {
+        long digest = ElementIds.hashedId(vertex, subjects.catalog().idSecret());
+        return shard.has(Math.floorMod(digest, shard.partitionCount()));
+      }
+      if (access.directory().latestImage().has(Level.THIRD)) {
+        throw Cursor.refusal(
+            "is from before an upgrade that moved the vertices whose keys are hidden from this user to other shards");
+      }
+    }
+    return shard.has(vertex.partition(shard.partitionCount()));
   }
 
   private Subjects subjects() {

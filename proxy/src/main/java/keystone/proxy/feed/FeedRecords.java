@@ -17,7 +17,8 @@ final class FeedRecords implements AutoCloseable {
   private final ArchiveReader archive;
   private final FeedMemory memory;
   private final Cursor start;
-  private final FeedRange wanted;
+  private final ShardRange shard;
+  private final boolean mayHideKeys;
   private final PriorityQueue<FeedRecord> expiries =
       new PriorityQueue<>(Comparator.comparing(FeedRecord::key));
   private HistoryReply directory;
@@ -33,11 +34,12 @@ final class FeedRecords implements AutoCloseable {
 
   private long through;
 
-  FeedRecords(FeedAccess access, Cursor start, int firstPartition, int lastPartition) {
+  FeedRecords(FeedAccess access, Cursor start, ShardRange shard, boolean mayHideKeys) {
     this.access = access;
     memory = new FeedMemory(access);
     this.start = start;
-    wanted = new FeedRange(start.key(), firstPartition, lastPartition);
+    this.shard = shard;
+    this.mayHideKeys = mayHideKeys;
     through = start.key().passedVersion();
     directory = access.lookFrom(through);
     access.requireNotPastCheckpoint(start);
@@ -80,6 +82,11 @@ final class FeedRecords implements AutoCloseable {
     return !Level.SECOND.isIn(level);
   }
 
+  /** Whether the latest record's epoch is read whole, for the reader to pick its shard (D13). */
+  boolean isOfAllPartitions() {
+    return mayHideKeys && Level.THIRD.isIn(level);
+  }
+
   @Override
   public void close() {
     memory.close();
@@ -104,6 +111,8 @@ final class FeedRecords implements AutoCloseable {
     if (start.key().version() > after && !isOfFirstLevel() && !start.isSealed()) {
       throw Cursor.unknown();
     }
+    ShardRange read = isOfAllPartitions() ? shard.whole() : shard;
+    FeedRange wanted = new FeedRange(start.key(), read.first(), read.last());
     merge =
         new EpochMerge(
             epoch.files().stream()

@@ -34,6 +34,7 @@ import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
+import keystone.model.value.ElementIds;
 import keystone.proxy.packstream.PackStreamReader;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.runtime.ActiveLevel;
@@ -98,6 +99,7 @@ public record Origin(
         (marks.isEmpty()
                 ? CommitSchema.of(catalog, shares.values())
                 : CommitSchema.relabelling(catalog, marks))
+            .shuffledBy(loop.level().has(Level.THIRD) ? shuffleOf(shares, catalog) : 0)
             .appendTo(fields);
     SortedMap<Integer, List<Change>> captured = new TreeMap<>(shares);
     captured.replaceAll((_, share) -> {
@@ -179,6 +181,13 @@ public record Origin(
       out.writeString(author.userId());
     }
     return out.toArray();
+  }
+
+  private static long shuffleOf(SortedMap<Integer, List<Change>> shares, Catalog catalog) {
+    return shares.isEmpty()
+        ? 0
+        : ElementIds.hashedId(
+            shares.firstEntry().getValue().getFirst().vertex(), catalog.idSecret() + 1);
   }
 
   private static boolean isInternal(Change change) {

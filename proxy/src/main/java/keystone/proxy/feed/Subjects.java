@@ -65,10 +65,18 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
       return null;
     }
     FeedKey.Kind seen = FeedKey.Kind.ofVertex(before != null, after != null);
-    if (vertex.relabelling() == FeedRecord.Relabelling.WITHOUT_EDGES
-        && seen != FeedKey.Kind.VERTEX_UPDATED) {
+    // At the first format level, a relabelling was archived as any other update.
+    boolean lacksEdges =
+        vertex.before() != null
+            && vertex.after() != null
+            && vertex.relabelling() != FeedRecord.Relabelling.WITH_EDGES;
+    if (lacksEdges && seen != FeedKey.Kind.VERTEX_UPDATED) {
       throw Cursor.refusal(
-          "is from before a privilege by which this user's sight goes by a label, and the archive lacks the edges of a vertex that gained or lost that label then");
+          "is from before "
+              + (vertex.relabelling() == FeedRecord.Relabelling.NONE
+                  ? "an upgrade, this user's sight goes by a label"
+                  : "a privilege by which this user's sight goes by a label")
+              + ", and the archive lacks the edges of a vertex that gained or lost that label then");
     }
     return vertex.relabelling() != FeedRecord.Relabelling.NONE && seen != kind
         ? null
@@ -141,6 +149,13 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
             catalog.properties().name(expiry.property()),
             expiry)
         : null;
+  }
+
+  /** It goes by the key at the commit, so that all shards agree whenever they read. */
+  boolean hidesKeyOf(VertexId vertex, Origin origin) {
+    Integer key = origin.keys().get(vertex.label());
+    return key != null
+        && (!visibility.showsKey(vertex.label()) || visibility.mayHide(vertex.label(), key));
   }
 
   private static boolean isSame(@Nullable State before, @Nullable State after) {

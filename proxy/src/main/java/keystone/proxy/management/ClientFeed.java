@@ -75,8 +75,9 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
     Set<String> taken = new HashSet<>(names.values());
     return author -> {
       String name = names.get(author.userId());
+      // An old record has only a name, which may have passed to another user since.
       boolean replaced =
-          name == null && !author.userId().isEmpty() && taken.contains(author.user());
+          name == null && (author.userId().isEmpty() || taken.contains(author.user()));
       return shown.contains(name == null ? author.user() : name) && (!replaced || shown.others());
     };
   }

@@ -40,6 +40,11 @@ public interface Visibility {
     return false;
   }
 
+  /** Whether any property can be hidden on any vertex that shows. */
+  default boolean mayHideProperties() {
+    return false;
+  }
+
   /** Whether what shows of a label's vertices can depend on their marks. */
   default boolean goesByMarks(int label) {
     return false;

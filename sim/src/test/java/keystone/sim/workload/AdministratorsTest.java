@@ -84,6 +84,19 @@ final class AdministratorsTest {
   }
 
   @Test
+  void allOnTheDbmsWidensAPrivilegeOnIndexesAndGivesNone() {
+    db.user("full", "GRANT ALL ON DBMS");
+    db.user("indexer", "GRANT INDEX MANAGEMENT ON DATABASE *");
+    String create = "CREATE INDEX FOR (a:A) ON (a.x)";
+    assertThat(db.as("full", create)).startsWith("FORBIDDEN");
+    assertThat(db.as("indexer", create)).startsWith("FORBIDDEN");
+
+    db.root("GRANT ROLE indexer TO full");
+
+    assertThat(db.as("full", create)).isEmpty();
+  }
+
+  @Test
   void anAdministrativeCallLetsNoOtherIn() {
     db.root("CREATE USER expired SET PASSWORD " + PASSWORD);
     db.user("barred", "DENY ACCESS ON DATABASE *");

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.directory.client.HistoryClient;
@@ -20,6 +21,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.User;
 import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
 import keystone.proxy.core.ProxyLoop;
@@ -100,6 +102,11 @@ final class CalmCluster {
   }
 
   private CalmCluster(long seed, Scenario scenario, NodeSettings settings) {
+    this(seed, scenario, settings, Machine::start);
+  }
+
+  private CalmCluster(
+      long seed, Scenario scenario, NodeSettings settings, Consumer<Machine> start) {
     simulation = new Simulation(seed);
     cluster = new SimCluster(simulation, scenario, settings, observer, this::proxyStarted);
     simulation
@@ -126,7 +133,7 @@ final class CalmCluster {
               && !(losesOutcomes && message instanceof Outcome);
         });
     members = cluster.directoryAddresses();
-    cluster.machines().forEach(Machine::start);
+    cluster.machines().forEach(start);
     simulation.runUntil(() -> cluster.isFullyReplicated() && databases.size() == 2, LIMIT);
   }
 
@@ -138,6 +145,15 @@ final class CalmCluster {
   static CalmCluster beforeUpgrade(int partitions, NodeSettings settings) {
     return new CalmCluster(
         1, new Scenario(3, 0, partitions, 2, false, List.of(Fault.UPGRADE)), settings);
+  }
+
+  /** One that writes what release 0.3.0 did, until {@link #finalizeUpgrade}. */
+  static CalmCluster ofFirstLevel(int partitions, NodeSettings settings) {
+    return new CalmCluster(
+        1,
+        new Scenario(3, 0, partitions, 2, false, List.of(Fault.UPGRADE)),
+        settings,
+        machine -> machine.restartAs(Levels.ONLY_FIRST));
   }
 
   /** Starts some work in a transaction of a proxy. */

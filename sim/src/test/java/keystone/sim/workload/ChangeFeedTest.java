@@ -253,7 +253,7 @@ final class ChangeFeedTest {
 
   @Test
   void eventsFromBeforeAnUpgradeKeepThePlacesThatTheLastReleaseGivesThem() {
-    CalmCluster old = CalmCluster.beforeUpgrade(2, SETTINGS);
+    CalmCluster old = CalmCluster.ofFirstLevel(2, SETTINGS);
     old.run(0, "CREATE (b:B)-[:E {at: 1}]->(b)");
     old.run(0, "CALL keystone.expireBefore('E', 'at', 1)");
     old.run(0, ALTER + "'FULL'");

@@ -2,21 +2,20 @@ package keystone.sim.workload;
 
 import static keystone.sim.workload.SecuredCluster.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a limited user's feed gives of changes from before the format level was raised. */
-@Tag("known-issue")
+/** What a limited user's feed gives of changes from the first format level. */
 final class FeedAcrossUpgradeTest {
   private static final String EVENTS =
       "CALL db.cdc.earliest() YIELD id AS first CALL db.cdc.query(first) YIELD event, metadata RETURN ";
 
   private final SecuredCluster db =
-      new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+      new SecuredCluster(CalmCluster.ofFirstLevel(2, SecuredCluster.SETTINGS));
 
   @BeforeEach
   void turnOn() {
@@ -31,20 +30,19 @@ final class FeedAcrossUpgradeTest {
     db.cluster.finalizeUpgrade();
     db.root("DROP USER sam", "CALL keystone.setUser('sam', {password: " + PASSWORD + "})");
 
-    String shown = db.as("sam", EVENTS + "metadata.txMetadata");
-
-    assertThat(shown).isIn("[{}]", "[{case=secret}]");
-    assumeTrue(shown.equals("[{}]"), "Known issue: the archive has only the user's name");
+    assertThat(db.as("sam", EVENTS + "metadata.txMetadata")).isEqualTo("[{}]");
+    assertThat(db.as("root", EVENTS + "metadata.txMetadata")).isEqualTo("[{case=secret}]");
   }
 
-  @Test
-  void anEdgeComesIntoSightWithItsEnd() {
-    db.root("MATCH (a:A) REMOVE a:Sealed");
+  @ParameterizedTest
+  @ValueSource(strings = {"MATCH (a:A) REMOVE a:Sealed", "MATCH (b:B) SET b:Sealed"})
+  void aVertexThatComesIntoSightOrLeavesItWithoutItsEdgesRefusesTheCursor(String change) {
+    db.root("MATCH (b:B) SET b:Other", change);
     db.cluster.finalizeUpgrade();
+    String kinds = EVENTS + "event.eventType + event.operation";
 
-    String events = db.as("sam", EVENTS + "event.eventType + event.operation");
-
-    assertThat(events).isIn("[nc][rc]", "[nc]");
-    assumeTrue(events.equals("[nc][rc]"), "Known issue: the archive has only the vertex");
+    assertThat(db.as("sam", kinds + " LIMIT 1")).isEqualTo("[nu]");
+    assertThat(db.as("sam", kinds)).startsWith("INVALID_CURSOR");
+    assertThat(db.as("root", kinds)).isEqualTo("[nu][nu]");
   }
 }

@@ -1,23 +1,30 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class HiddenKeyOrderTest {
   private static final String CUSTOMERS = "MATCH (c:Customer) ";
 
+  private static final String FEED_ON = "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'";
+  private static final String RANKS =
+      "CALL db.cdc.earliest() YIELD id AS since CALL keystone.changes(since, [], %d, %d) YIELD event RETURN event.state.after.properties.rank";
+
   private final SecuredCluster db = new SecuredCluster();
 
   @BeforeEach
   void load() {
+    load(db);
+  }
+
+  private static void load(SecuredCluster db) {
     db.root(
         "CREATE CONSTRAINT FOR (c:Customer) REQUIRE c.ssn IS UNIQUE",
         "CREATE FULLTEXT INDEX notes FOR (c:Customer) ON EACH [c.note]",
@@ -28,33 +35,58 @@ final class HiddenKeyOrderTest {
   }
 
   @Test
-  @Tag("known-issue")
   void theFeedsShardsTellNothingOfTheKey() {
     db.root(
-        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'", CUSTOMERS + "SET c.seen = true");
-    String firstShard =
-        "CALL db.cdc.earliest() YIELD id AS since CALL keystone.changes(since, [], 0, 2) YIELD event RETURN event.state.after.properties.rank AS rank ORDER BY rank";
+        FEED_ON,
+        CUSTOMERS + "SET c.seen = true",
+        CUSTOMERS + "CREATE (c)-[:SAW {rank: c.rank}]->(c)");
 
-    String byHash = db.with(Map.of(), "root", firstShard);
+    List<String> first = ranks(db, "ana", 0, 2);
+    List<String> second = ranks(db, "ana", 1, 2);
 
-    assertThat(byHash).matches("(\\[\\d+])+");
-    assumeFalse(
-        db.with(Map.of(), "ana", firstShard).equals(byHash),
-        "Known issue: a shard is a range of hashes");
+    assertThat(Set.copyOf(first))
+        .isNotEqualTo(Set.copyOf(ranks(db, "root", 0, 2)))
+        .isNotEqualTo(Set.copyOf(ranks(db, "root", 1, 2)))
+        .as("an edge goes with its start")
+        .doesNotContainAnyElementsOf(second);
+    assertThat(Stream.concat(first.stream(), second.stream()))
+        .hasSize(44)
+        .containsExactlyInAnyOrderElementsOf(ranks(db, "root", 0, 1));
   }
 
   @Test
-  @Tag("known-issue")
   void norDoesTheOrderOfATransactionsEvents() {
-    db.root(
-        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'", CUSTOMERS + "SET c.seen = true");
-    String ranks =
-        "CALL db.cdc.earliest() YIELD id AS since CALL keystone.changes(since, [], %d, %d) YIELD event RETURN event.state.after.properties.rank";
-    String byPartition = db.root(ranks.formatted(0, 2)) + db.root(ranks.formatted(1, 2));
-    String shown = db.as("ana", ranks.formatted(0, 1));
+    db.root(FEED_ON, CUSTOMERS + "SET c.seen = 1", CUSTOMERS + "SET c.seen = 2");
+    Set<String> ofOnePartition = Set.copyOf(ranks(db, "root", 0, 2));
 
-    assertThat(shown).contains("[22]").hasSameSizeAs(byPartition);
-    assumeFalse(shown.equals(byPartition), "Known issue: vertices come by partition");
+    List<String> shown = ranks(db, "ana", 0, 1);
+
+    assertThat(Set.copyOf(shown.subList(0, ofOnePartition.size()))).isNotEqualTo(ofOnePartition);
+    assertThat(shown.subList(0, 22))
+        .isNotEqualTo(shown.subList(22, 44))
+        .hasSameElementsAs(shown.subList(22, 44));
+  }
+
+  /** Or two shards could give one vertex's events out of order. */
+  @Test
+  void aShardsCursorIsRefusedAtSuchAVertexFromBeforeTheUpgrade() {
+    SecuredCluster old = new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+    load(old);
+    old.root(FEED_ON, CUSTOMERS + "SET c.seen = true");
+    List<String> ofShard = ranks(old, "ana", 0, 2);
+    List<String> all = ranks(old, "ana", 0, 1);
+
+    old.cluster.finalizeUpgrade();
+
+    assertThat(old.as("ana", RANKS.formatted(0, 2))).startsWith("INVALID_CURSOR");
+    assertThat(ranks(old, "root", 0, 2)).isEqualTo(ofShard);
+    assertThat(ranks(old, "ana", 0, 1)).hasSize(22).isEqualTo(all);
+  }
+
+  private static List<String> ranks(SecuredCluster db, String user, int shard, int shards) {
+    String rows = db.as(user, RANKS.formatted(shard, shards));
+    assertThat(rows).matches("(\\[\\d+])+");
+    return List.of(rows.split("(?<=])"));
   }
 
   @Test

@@ -1,7 +1,7 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +17,6 @@ import keystone.model.read.Rows;
 import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.query.graph.Read;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A vertex that was hidden when it was deleted stays so at earlier checkpoints (K13). */
@@ -149,23 +148,57 @@ final class LastLabelsTest {
     assertThat(records()).isZero();
   }
 
-  /** Without its record, the delete is as that release stores it. */
   @Test
-  @Tag("known-issue")
-  void aVertexThatTheLastReleaseDeletedStaysHidden() {
-    db.root(FIRST + "SET f:Sealed", FIRST + "DELETE f");
-    assertThat(shownAt("before")).isEqualTo("[2][3][4][5]");
-    VertexId record = verticesOf(Catalog.FIRST_INTERNAL_LABEL + 2).getFirst();
-    db.cluster.administer(own ->
-        own.transact(graph -> {
-          graph.writes().deleteVertex(record);
-          return true;
-        }));
+  void aCheckpointOfTheFirstLevelIsRefusedWhereLabelsDecideSinceItsDeletesMayHaveNoRecords() {
+    SecuredCluster old = new SecuredCluster(CalmCluster.ofFirstLevel(2, SecuredCluster.SETTINGS));
+    old.root(
+        "CREATE (:File {n: 1}), (:File {n: 2}), (:Plain {n: 3})",
+        "CALL keystone.checkpoint('old')",
+        FIRST + "SET f:Sealed",
+        FIRST + "DELETE f");
+    old.user("ana", "GRANT MATCH {*} ON GRAPH *", "DENY TRAVERSE ON GRAPH * NODES Sealed");
+    old.cluster.finalizeUpgrade();
+    old.root("CALL keystone.checkpoint('new')");
+    String files = "MATCH (f:File) RETURN f.n ORDER BY f.n";
 
-    String shown = shownAt("before");
+    assertThat(old.with(Map.of("asOf", "new"), "ana", files)).isEqualTo("[2]");
+    assertThatThrownBy(() -> old.with(Map.of("asOf", "old"), "ana", files))
+        .hasMessageContaining("Use a later one");
+    assertThat(old.with(Map.of("asOf", "old"), "ana", "MATCH (p:Plain) RETURN p.n"))
+        .isEqualTo("[3]");
+    assertThat(old.with(Map.of("asOf", "old"), "root", files)).isEqualTo("[1][2]");
+  }
 
-    assertThat(shown).isIn("[2][3][4][5]", "[1][2][3][4][5]");
-    assumeTrue(!shown.contains("[1]"), "Known issue: it goes by its labels at the checkpoint");
+  @Test
+  void butNotOneOfTheSecond() {
+    SecuredCluster old = new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+    old.root(
+        "CREATE (:File {n: 1}), (:File {n: 2})",
+        "CALL keystone.checkpoint('old')",
+        FIRST + "SET f:Sealed",
+        FIRST + "DELETE f");
+    old.user("ana", "GRANT MATCH {*} ON GRAPH *", "DENY TRAVERSE ON GRAPH * NODES Sealed");
+    old.cluster.finalizeUpgrade();
+
+    assertThat(old.with(Map.of("asOf", "old"), "ana", "MATCH (f:File) RETURN f.n"))
+        .isEqualTo("[2]");
+  }
+
+  /** So a consumer that skips what concerns a vertex that it lacks ends with the right copy. */
+  @Test
+  void theFeedDeletesWhatACopyOfACheckpointLacksAndItsNewEdges() {
+    db.root(
+        "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'",
+        "GRANT TRAVERSE ON GRAPH * RELATIONSHIPS * TO ana",
+        "CALL keystone.checkpoint('copy')",
+        FIRST + "MATCH (g:File {n: 2}) CREATE (g)-[:CITES]->(f)",
+        FIRST + "SET f:Sealed");
+    String cursor = db.with(Map.of("asOf", "copy"), "ana", "CALL db.cdc.current()");
+    String events = "CALL db.cdc.query('%s') YIELD event RETURN event.eventType + event.operation";
+
+    assertThat(shownAt("copy")).isEqualTo("[2][3][4][5]");
+    assertThat(db.as("ana", events.formatted(cursor.replaceAll("[\\[\\]]", ""))))
+        .isEqualTo("[rc][rd][nd]");
   }
 
   private String shownAt(String checkpoint) {

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
@@ -155,6 +156,9 @@ final class LimitedUserTest {
     RandomRights rights = RandomRights.privileges(random);
     rights.commands.add(
         "%s TRAVERSE ON GRAPH * NODES Flagged TO one".formatted(seed % 2 == 0 ? "DENY" : "GRANT"));
+    if (seed % 3 == 0) {
+      rights.commands.add("DENY READ {id} ON GRAPH * NODES Account, Person TO one");
+    }
     CalmCluster cluster = SecuredCluster.withHistory();
     cluster.run(0, "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
     load(cluster, seed, rights, true);
@@ -170,6 +174,16 @@ final class LimitedUserTest {
       }
       copy.follow();
     }
+    String events =
+        "CALL db.cdc.earliest() YIELD id AS since CALL keystone.changes(since, [], %d, %d) YIELD transaction, event RETURN transaction, event.elementId, event.operation";
+    Identity ana = cluster.identityOf("ana");
+    assertThat(
+            Stream.of(0, 1)
+                .flatMap(
+                    shard -> FollowedCopy.rows(cluster, ana, events.formatted(shard, 2)).stream()))
+        .as("%s", rights)
+        .containsExactlyInAnyOrderElementsOf(
+            FollowedCopy.rows(cluster, ana, events.formatted(0, 1)));
   }
 
   @ParameterizedTest

@@ -43,6 +43,10 @@ public record Description(
     return sizes;
   }
 
+  public static int levelOf(byte[] object, String objectName) {
+    return Framed.open(object, objectName, FORMAT).level();
+  }
+
   public static Description decode(byte[] object, String objectName) {
     ByteReader in = Framed.open(object, objectName, FORMAT);
     return new Description(

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.LabelMarks;
@@ -26,12 +27,24 @@ import org.jspecify.annotations.Nullable;
  * @param propertyCount how many names of properties there were, and so which second labels
  * @param marks the label marks that it wrote on existing vertices (D9). None at format level 1
  * @param decidingMarks those of them whose labels a privilege to traverse named
+ * @param shuffle a secret by which its vertices are ordered (D13), or 0 below format level 3. It is
+ *     stored only if it is not 0
  */
 public record CommitSchema(
-    List<Key> keys, int propertyCount, List<Integer> marks, List<Integer> decidingMarks) {
+    List<Key> keys,
+    int propertyCount,
+    List<Integer> marks,
+    List<Integer> decidingMarks,
+    long shuffle) {
   public static final CommitSchema NONE = new CommitSchema(List.of(), 0, List.of(), List.of());
 
   private static final int MARKER = 1;
+  private static final int TRAILER_BYTES = Integer.BYTES + 1;
+
+  private CommitSchema(
+      List<Key> keys, int propertyCount, List<Integer> marks, List<Integer> decidingMarks) {
+    this(keys, propertyCount, marks, decidingMarks, 0);
+  }
 
   /** A key constraint. */
   public record Key(boolean onEdges, int labelOrType, List<Integer> properties) {
@@ -117,7 +130,19 @@ public record CommitSchema(
             in.readList(Key::read),
             in.readVarInt(),
             in.readList(ByteReader::readVarInt),
-            in.readList(ByteReader::readVarInt));
+            in.readList(ByteReader::readVarInt),
+            in.remaining() > TRAILER_BYTES ? in.readLong() : 0);
+  }
+
+  public CommitSchema shuffledBy(long secret) {
+    return new CommitSchema(keys, propertyCount, marks, decidingMarks, secret);
+  }
+
+  /** The order of a vertex's records in their transaction. No two places have the same. */
+  public long orderOf(long version, int partition, int position) {
+    long place = (long) partition << Integer.SIZE | position;
+    long key = VertexHash.mix(shuffle + version);
+    return shuffle == 0 ? place : VertexHash.mix(VertexHash.mix(place ^ key) + shuffle);
   }
 
   /** The proxy's fields. */
@@ -142,6 +167,9 @@ public record CommitSchema(
     out.writeVarInt(propertyCount);
     out.writeList(marks, (mark, to) -> to.writeVarInt(mark));
     out.writeList(decidingMarks, (mark, to) -> to.writeVarInt(mark));
+    if (shuffle != 0) {
+      out.writeLong(shuffle);
+    }
     out.writeInt(fields.length);
     out.writeByte(MARKER);
     return out.toArray();

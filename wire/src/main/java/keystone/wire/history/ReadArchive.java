@@ -2,13 +2,38 @@ package keystone.wire.history;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Message;
 import keystone.wire.storage.StorageTags;
+import org.jspecify.annotations.Nullable;
 
-/** Asks any node for part of an object of the archive, since proxies cannot reach the bucket. */
+/**
+ * Asks any node for part of an object of the archive, since proxies cannot reach the bucket.
+ *
+ * @param described from {@link Level#THIRD} on, a checkpoint in place of the object. The answer is
+ *     one byte, the format level of its description
+ */
 public record ReadArchive(
-    long id, int team, int timeoutMillis, String name, int offset, int sizeBytes)
+    long id,
+    int team,
+    int timeoutMillis,
+    String name,
+    int offset,
+    int sizeBytes,
+    @Nullable Described described)
     implements Message {
+  /** One of a cluster's checkpoints. */
+  public record Described(long clusterId, Checkpoint checkpoint) {
+    private static Described read(ByteReader in) {
+      return new Described(in.readLong(), Checkpoint.read(in));
+    }
+
+    private void write(ByteWriter out) {
+      out.writeLong(clusterId);
+      checkpoint.write(out);
+    }
+  }
+
   /** The answer. It has bytes only if the work is done. */
   public record Reply(long id, ShardOrder.Status status, byte[] bytes) implements Message {
     @Override
@@ -40,7 +65,8 @@ public record ReadArchive(
         in.readVarInt(),
         in.readString(),
         in.readVarInt(),
-        in.readVarInt());
+        in.readVarInt(),
+        in.has(Level.THIRD) ? in.readOptional(Described::read) : null);
   }
 
   @Override
@@ -51,5 +77,8 @@ public record ReadArchive(
     out.writeString(name);
     out.writeVarInt(offset);
     out.writeVarInt(sizeBytes);
+    if (out.has(Level.THIRD)) {
+      out.writeOptional(described, Described::write);
+    }
   }
 }
