@@ -63,7 +63,6 @@ public final class Attempt implements Graph {
   private long statementMillis;
   private int namesFound = Integer.MAX_VALUE;
   private boolean hasRead;
-  private boolean isKeyed;
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable FinalChanges finalChanges;
@@ -183,12 +182,6 @@ public final class Attempt implements Graph {
   public void requireUnused(IdempotencyKey key) {
     key.requireUnused(this);
     hasRead = false;
-    isKeyed = true;
-  }
-
-  /** Whether it has an idempotency key that may have been used up before that version. */
-  public boolean mayBeRepeatBy(long version) {
-    return isKeyed && snapshot().version() < version;
   }
 
   /**
