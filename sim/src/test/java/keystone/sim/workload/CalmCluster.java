@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import keystone.directory.client.AdminClient;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
 import keystone.directory.client.ProxySession;
@@ -241,13 +242,34 @@ final class CalmCluster {
 
   /** Restarts every process with the new build, and raises the level. */
   void finalizeUpgrade() {
-    processes.clear();
-    databases.clear();
-    cluster.machines().forEach(machine -> machine.restartAs(SimCluster.NEW_BUILD));
+    for (int level = observer.image().level(); level < Level.NEWEST - 1; level++) {
+      upgradeTo(new Levels(level, level + 1));
+    }
+    restartAs(SimCluster.NEW_BUILD);
     runUntil(() -> {
       cluster.orderIfIdle(new AdminCommand.Finalize(Level.NEWEST));
       return observer.image().level() == Level.NEWEST && databases.size() == 2;
     });
+  }
+
+  /** The cluster's own operator is of too late a build for that. */
+  private void upgradeTo(Levels build) {
+    restartAs(build);
+    SimProcess outside = simulation.newProcess("operator-" + build.newest(), build);
+    AdminClient operator = new AdminClient(outside, outside, members);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    runUntil(() -> {
+      if (calls.isEmpty() || calls.getLast().isDone()) {
+        calls.add(operator.call(new AdminCommand.Finalize(build.newest()), LIMIT));
+      }
+      return observer.image().level() == build.newest() && databases.size() == 2;
+    });
+  }
+
+  private void restartAs(Levels build) {
+    processes.clear();
+    databases.clear();
+    cluster.machines().forEach(machine -> machine.restartAs(build));
   }
 
   void beginErasure() {

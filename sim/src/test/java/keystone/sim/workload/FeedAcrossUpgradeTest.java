@@ -37,11 +37,13 @@ final class FeedAcrossUpgradeTest {
   @ParameterizedTest
   @ValueSource(strings = {"MATCH (a:A) REMOVE a:Sealed", "MATCH (b:B) SET b:Sealed"})
   void aVertexThatComesIntoSightOrLeavesItWithoutItsEdgesRefusesTheCursor(String change) {
-    db.root("MATCH (b:B) SET b:Other", change);
-    db.cluster.finalizeUpgrade();
     String kinds = EVENTS + "event.eventType + event.operation";
+    db.root("MATCH (b:B) SET b:Other");
+    assertThat(db.as("sam", kinds)).isEqualTo("[nu]");
+    db.root(change);
 
-    assertThat(db.as("sam", kinds + " LIMIT 1")).isEqualTo("[nu]");
+    db.cluster.finalizeUpgrade();
+
     assertThat(db.as("sam", kinds)).startsWith("INVALID_CURSOR");
     assertThat(db.as("root", kinds)).isEqualTo("[nu][nu]");
   }
