@@ -154,27 +154,37 @@ class LongListTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void theDegreeOfAnExpiringTypeStaysCheapAfterADelete() {
+  void theDegreeOfAnExpiringTypeIsCheapThoughExpiredEdgesLieAllOverTheList() {
     assertThat(count(cheaply(() -> test.read(degreeFrom(0), INPUT)))).isEqualTo(EDGES);
-    test.commit(List.of(new Change.DeleteEdge(HUB, Direction.OUT, 0, VertexId.of(0, 7), 1)));
+    assertThat(count(cheaply(() -> test.read(degreeFrom(1_000), INPUT)))).isEqualTo(EDGES - 1_000);
+  }
 
-    assumeCheapDegree(0, EDGES - 1);
+  /** The list has eight groups. */
+  @Test
+  void aDeleteMakesItReadOneGroup() {
+    assertThat(bytesForDegreeAfterADelete()).isLessThan(listBytes / 8);
+    test.flush();
+    assertThat(bytesForDegree(1_000, EDGES - 1_001)).isLessThan(listBytes / 8);
   }
 
   @Test
   @Tag("known-issue")
-  void soItDoesIfExpiredEdgesLieAllOverTheList() {
-    assumeCheapDegree(1_000, EDGES - 1_000);
-  }
-
-  private void assumeCheapDegree(long cutoff, long degree) {
-    long before = test.store.status().coldReadBytes();
-    assertThat(count(test.read(degreeFrom(cutoff), INPUT))).isEqualTo(degree);
-    long readBytes = test.store.status().coldReadBytes() - before;
+  void itStaysCheapAfterADelete() {
+    long readBytes = bytesForDegreeAfterADelete();
     assumeTrue(
         readBytes < listBytes / 50,
         "Known issue: it read %d bytes of a list of %d".formatted(readBytes, listBytes));
+  }
+
+  private long bytesForDegreeAfterADelete() {
+    test.commit(List.of(new Change.DeleteEdge(HUB, Direction.OUT, 0, VertexId.of(0, 7), 1)));
+    return bytesForDegree(0, EDGES - 1);
+  }
+
+  private long bytesForDegree(long cutoff, long degree) {
+    long before = test.store.status().coldReadBytes();
+    assertThat(count(test.read(degreeFrom(cutoff), INPUT))).isEqualTo(degree);
+    return test.store.status().coldReadBytes() - before;
   }
 
   private static ReadSpec degreeFrom(long cutoff) {

@@ -1,6 +1,7 @@
 package keystone.store.filter;
 
 import java.util.List;
+import java.util.OptionalLong;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimePoint;
@@ -69,6 +70,14 @@ public final class ExpiryFilter {
   public boolean includes(Shape summary) {
     int column = timeColumn(summary);
     return column >= 0 && summary.min(column) >= firstLive(summary, column);
+  }
+
+  /** From which value of a group's column no row has. Empty unless that is every row's time. */
+  public OptionalLong firstLiveIn(Shape summary, int token) {
+    int column = timeColumn(summary);
+    return column >= 0 && summary.token(column) == token
+        ? OptionalLong.of(firstLive(summary, column))
+        : OptionalLong.empty();
   }
 
   /** Narrows a selection to the rows that have not expired, and returns its new size. */

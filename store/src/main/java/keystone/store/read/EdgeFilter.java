@@ -3,6 +3,7 @@ package keystone.store.read;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import keystone.model.VertexHash;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
@@ -213,9 +214,19 @@ final class EdgeFilter {
 
   /** Whether everything in a group of a long list passes. */
   boolean includes(LongList.Group group) {
-    return farEnds == null
-        && conditions.includes(group.summary())
-        && (expiry == null || expiry.includes(group.summary()));
+    return includesUnexpired(group) && (expiry == null || expiry.includes(group.summary()));
+  }
+
+  /** Whether everything in it passes that has not expired. */
+  boolean includesUnexpired(LongList.Group group) {
+    return farEnds == null && conditions.includes(group.summary());
+  }
+
+  /** From where in a group's order nothing has expired. Empty unless that order is by time. */
+  OptionalLong firstLiveInOrder(LongList.Group group) {
+    return expiry == null
+        ? OptionalLong.empty()
+        : expiry.firstLiveIn(group.summary(), group.orderToken());
   }
 
   /** Selects the rows of a chunk that pass, and returns how many they are. */

@@ -7,9 +7,14 @@ interface EdgeSink {
   /** Takes the rows in the read's selection, of which there is at least one. */
   void accept(Chunk chunk, int count);
 
-  /** Takes so many rows unseen, or returns false if it needs more than their number. */
-  default boolean acceptCount(int rows) {
+  /** Whether it needs only the rows' number. */
+  default boolean onlyCounts() {
     return false;
+  }
+
+  /** Takes so many rows unseen, if it {@link #onlyCounts}. */
+  default void acceptCount(int rows) {
+    throw new UnsupportedOperationException("it needs the rows");
   }
 
   /** Whether the walk should stop. */

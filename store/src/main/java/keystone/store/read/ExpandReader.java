@@ -153,11 +153,13 @@ final class ExpandReader implements TargetReader, EdgeSink {
   }
 
   @Override
-  public boolean acceptCount(int rows) {
-    if (spec.projection().countOnly()) {
-      open = Math.toIntExact(open + Math.min(rows, anyOrderLimit - emitted - open));
-    }
+  public boolean onlyCounts() {
     return spec.projection().countOnly();
+  }
+
+  @Override
+  public void acceptCount(int rows) {
+    open = Math.toIntExact(open + Math.min(rows, anyOrderLimit - emitted - open));
   }
 
   @Override

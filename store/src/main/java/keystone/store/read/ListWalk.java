@@ -2,6 +2,7 @@ package keystone.store.read;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Chunk;
 import keystone.store.filter.RowFilter;
@@ -140,7 +141,7 @@ final class ListWalk {
       if (sink.isSatisfied()) {
         return;
       }
-      if (tombstones.isEmpty() && filter.includes(group) && sink.acceptCount(group.rows())) {
+      if (sink.onlyCounts() && countWithoutWalk(group, pages, sink)) {
         continue;
       }
       GroupDirectory directory = filter.excludes(group) ? null : GroupDirectory.open(group, pages);
@@ -156,6 +157,43 @@ final class ListWalk {
         walkGroup(directory, group.orderToken(), chunks, sink);
       }
     }
+  }
+
+  /** Takes a group's size, less its expired rows, unless any other row may fail or be hidden. */
+  private boolean countWithoutWalk(LongList.Group group, Pages pages, EdgeSink sink) {
+    if (!filter.includesUnexpired(group)
+        || filter.excludes(group)
+        || tombstones.mayHide(group.minId(), group.maxId())) {
+      return false;
+    }
+    if (filter.includes(group)) {
+      sink.acceptCount(group.rows());
+      return true;
+    }
+    OptionalLong firstLive = filter.firstLiveInOrder(group);
+    if (firstLive.isPresent()) {
+      sink.acceptCount(group.rows() - countExpired(group, pages, firstLive.getAsLong()));
+    }
+    return firstLive.isPresent();
+  }
+
+  /** They lie in the group's first chunks. */
+  private int countExpired(LongList.Group group, Pages pages, long firstLive) {
+    GroupDirectory directory = GroupDirectory.open(group, pages);
+    int expired = 0;
+    for (int position = 0;
+        directory != null
+            && position < directory.chunkCount()
+            && directory.min(position) < firstLive;
+        position++) {
+      ByteReader page = directory.chunk(position);
+      context.examinedRows += COST_OF_A_PAGE;
+      if (page != null) {
+        context.examinedRows += chunk.wrapFramed(page).rows();
+        expired += chunk.rows() - filter.select(chunk, context.selection);
+      }
+    }
+    return expired;
   }
 
   private void walkGroup(GroupDirectory directory, int orderToken, BitSet chunks, EdgeSink sink) {

@@ -21,8 +21,11 @@ final class Tombstones {
     }
   }
 
-  boolean isEmpty() {
-    return !any;
+  /** Whether any may be of an id in this range. */
+  boolean mayHide(long minId, long maxId) {
+    return any
+        && (ids.longStream().anyMatch(id -> id >= minId && id <= maxId)
+            || longLists.stream().anyMatch(list -> list.mayHave(minId, maxId)));
   }
 
   void add(long id) {

@@ -25,6 +25,12 @@ public final class LongTombstones {
     groups = new OpenGroup[list.groups().size()];
   }
 
+  /** Whether any of its groups overlaps a range of ids. It reads no page. */
+  public boolean mayHave(long minId, long maxId) {
+    int position = list.firstGroupReaching(minId);
+    return position < groups.length && list.groups().get(position).minId() <= maxId;
+  }
+
   /** Whether the id is listed. False, too, if a page that would tell is not at hand. */
   public boolean contains(long id) {
     int position = list.firstGroupReaching(id);
