@@ -2,7 +2,7 @@ package keystone.directory;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.directory.client.HistoryClient;
 import keystone.simkit.SimProcess;
+import keystone.wire.history.Dating;
 import keystone.wire.history.HistoryReply;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The times that restores choose by (A14). */
@@ -72,97 +73,59 @@ final class HistoryTimeTest {
         .isBetween(wokeMillis, members.getFirst().epochMillis());
   }
 
-  @Test
-  void norDoesTheSleepOfAClockThatWasWrongBefore() {
-    members.forEach(each -> each.setClockError(6_000));
+  /** The members' clocks are wrong before the sleep, and after it are still so or set right. */
+  @ParameterizedTest
+  @CsvSource({"6000, 36000", "60000, 30000"})
+  void norDoesTheSleepOfAClockThatWasWrongBefore(long beforeMillis, long afterMillis) {
+    members.forEach(each -> each.setClockError(beforeMillis));
     cluster.runMillis(5_000);
     nodes.forEach(SimProcess::pause);
-    members.forEach(each -> each.setClockError(36_000));
+    members.forEach(each -> each.setClockError(afterMillis));
     nodes.forEach(each -> each.setClockError(30_000));
-    long wokeMillis = nodes.getFirst().epochMillis();
-    var reply = history.lookWithRouting(0);
-    cluster.runMillis(300);
-    nodes.forEach(SimProcess::resume);
 
-    assertThat(cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis())
-        .isBetween(wokeMillis, nodes.getFirst().epochMillis() + 2_000);
+    long wokeMillis = nodes.getFirst().epochMillis();
+
+    assertThat(look().timeMillis()).isGreaterThanOrEqualTo(wokeMillis);
+    assertDatingHoldsTheTimeOf(nodes.getFirst());
   }
 
   @Test
-  @Tag("known-issue")
-  void norDoesTheSleepOfAWrongClockThatWakesSetRight() {
-    members.forEach(each -> each.setClockError(60_000));
-    cluster.runMillis(5_000);
-    nodes.forEach(SimProcess::pause);
-    Stream.concat(members.stream(), nodes.stream()).forEach(each -> each.setClockError(30_000));
-    long wokeMillis = nodes.getFirst().epochMillis();
-
-    var reply = history.lookWithRouting(0);
-    cluster.runMillis(300);
-    nodes.forEach(SimProcess::resume);
-
-    long datedMillis = cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis();
-    assertThat(datedMillis).isLessThanOrEqualTo(nodes.getFirst().epochMillis() + 2_000);
-    assumeTrue(datedMillis >= wokeMillis, "Known issue: the first epoch is dated before the sleep");
-  }
-
-  @Test
-  void whileTheNodesAreSilentOnlyAClockInDoubtDatesNoEpoch() {
-    Stream.concat(members.stream(), nodes.stream())
-        .forEach(each -> each.setClockError(HOURS.toMillis(1)));
+  void aLeapWhileTheNodesAreSilentHoldsNothingUp() {
     cluster.runMillis(3_037);
     nodes.forEach(SimProcess::pause);
     cluster.runMillis(6_000);
-    var before = history.lookWithRouting(0);
-    cluster.runMillis(3_000);
     members.forEach(each -> each.setClockError(HOURS.toMillis(2)));
-    var after = history.lookWithRouting(0);
-    cluster.runMillis(3_000);
 
-    assertThat(before).isCompleted();
-    assertThat(after).isCompletedExceptionally();
-    assertThat(look().version()).isPositive();
+    assertDatingHoldsTheTimeOf(nodes.getFirst());
+    assertDatingHoldsTheTimeOf(members.getFirst());
   }
 
-  /** To the leader, this is the same as a wrong step of the nodes' clocks. */
-  @Test
-  @Tag("known-issue")
-  void norDoMembersThatWakeWithTheirClocksStillBehind() {
+  /** To the leader, one side's step ahead is the same as the other's falling behind. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0", "0, -1", "-1, 0"})
+  void clocksThatDisagreeGiveBothTimesUntilTheyAgree(int membersHours, int nodesHours) {
     cluster.runMillis(3_037);
-    nodes.forEach(SimProcess::pause);
-    nodes.forEach(each -> each.setClockError(HOURS.toMillis(1)));
-    long wokeMillis = nodes.getFirst().epochMillis();
-    var reply = history.lookWithRouting(0);
-    cluster.runMillis(100);
-    nodes.forEach(SimProcess::resume);
-    long firstMillis = cluster.simulation.await(reply, SimulatedCluster.LIMIT).timeMillis();
-    members.forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    members.forEach(each -> each.setClockError(HOURS.toMillis(membersHours)));
+    nodes.forEach(each -> each.setClockError(HOURS.toMillis(nodesHours)));
     cluster.runMillis(1_500);
+    assertDatingHoldsTheTimeOf(nodes.getFirst());
+    assertDatingHoldsTheTimeOf(members.getFirst());
+    assertThat(look().dating().doubtMillis()).isCloseTo(HOURS.toMillis(1), within(2_000L));
 
-    assertThat(look().timeMillis()).isGreaterThanOrEqualTo(wokeMillis);
-    assumeTrue(firstMillis >= wokeMillis, "Known issue: the first epoch is dated before the sleep");
+    Stream.concat(members.stream(), nodes.stream())
+        .forEach(each -> each.setClockError(HOURS.toMillis(1)));
+    cluster.runMillis(1_500);
+    assertDatingHoldsTheTimeOf(nodes.getFirst());
+    assertThat(look().dating().doubtMillis()).isZero();
   }
 
-  @Test
-  void aStepOfTheMembersAloneDatesNothingLate() {
-    cluster.runMillis(3_037);
-    members.forEach(each -> each.setClockError(HOURS.toMillis(1)));
-
-    for (int round = 0; round < 30; round++) {
-      assertThat(look().timeMillis() - client.epochMillis()).isBetween(-1_000L, 2_000L);
-      cluster.runMillis(100);
-    }
-  }
-
-  @Test
-  void aStepAheadCountsOnlyWhileTheNodesBearItOut() {
-    members.forEach(each -> each.setClockError(HOURS.toMillis(1)));
-    for (long errorMillis : List.of(0L, HOURS.toMillis(1), 0L)) {
-      nodes.forEach(each -> each.setClockError(errorMillis));
-      cluster.runMillis(5_000);
-      assertThat(look().timeMillis() - client.epochMillis() - errorMillis)
-          .isBetween(-1_000L, 2_000L);
-    }
+  /** A report is in whole seconds, and a moment old. */
+  private void assertDatingHoldsTheTimeOf(SimProcess clock) {
+    long askedMillis = clock.epochMillis();
+    Dating dating =
+        cluster.simulation.await(history.lookWithRouting(0), SimulatedCluster.LIMIT).dating();
+    assertThat(dating.millis()).isGreaterThanOrEqualTo(askedMillis - 1_200);
+    assertThat(dating.earliestMillis()).isLessThanOrEqualTo(clock.epochMillis() + 2_000);
   }
 
   private HistoryReply look() {

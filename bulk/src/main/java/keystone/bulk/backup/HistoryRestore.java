@@ -277,7 +277,7 @@ public final class HistoryRestore implements AutoCloseable {
         session,
         target,
         now,
-        ignoreItsTime ? now : Instant.ofEpochMilli(point.timeMillis()),
+        ignoreItsTime ? now : Instant.ofEpochMilli(point.timeMillis() - point.doubtMillis()),
         progress);
   }
 

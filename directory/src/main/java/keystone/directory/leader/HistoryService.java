@@ -36,7 +36,7 @@ final class HistoryService {
   }
 
   void receive(Peer from, HistoryRequest request) {
-    if (clock.time().membersSeconds() == 0 || clock.awaitsVerdict(storesDate(request))) {
+    if (clock.time().membersSeconds() == 0) {
       return;
     }
     ReplicatedLog.Completion answer =
@@ -50,17 +50,9 @@ final class HistoryService {
       rounds.afterConfirmation(answer);
     } else {
       rounds.proposeDated(() ->
-          new Command.ChangeHistory(command, clock.historyMillis(), clock.membersNowSeconds()));
+          new Command.ChangeHistory(command, clock.dating().millis(), clock.membersNowSeconds()));
       rounds.afterNext(answer);
     }
-  }
-
-  /** An epoch of the archive takes its time from a reply with routing (A3). */
-  private static boolean storesDate(HistoryRequest request) {
-    return request.imageVersion() != HistoryRequest.NO_IMAGE
-        || request.command() instanceof HistoryCommand.Take
-        || request.command() instanceof HistoryCommand.Schedule
-        || request.command() instanceof HistoryCommand.Reinstate;
   }
 
   private HistoryReply reply(HistoryRequest request) {
@@ -69,7 +61,7 @@ final class HistoryService {
         request.id(),
         state.version(),
         state.changedAt(),
-        clock.historyMillis(),
+        clock.dating(),
         clock.time(),
         state.nextId(),
         state.history().state(),

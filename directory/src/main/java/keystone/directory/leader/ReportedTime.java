@@ -2,15 +2,13 @@ package keystone.directory.leader;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static keystone.wire.history.Dating.ROUGHNESS_MILLIS;
 
 /**
  * What time it can be, by some other clocks. Their reports may be of any age, as after a pause. So
  * the latest only says how early it can be, and how late is counted on from the freshest there was.
  */
 final class ReportedTime {
-  /** Even the freshest report is in whole seconds, and a moment old. */
-  static final long ROUGHNESS_MILLIS = 2_000;
-
   private long reportedMillis;
   private long freshestMillis;
   private long freshestAtNanos;

@@ -14,6 +14,7 @@ import keystone.store.history.HistoryLayout;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Dating;
 import keystone.wire.history.Epoch;
 import keystone.wire.history.EpochLinks;
 import keystone.wire.history.HistoryCommand;
@@ -31,6 +32,9 @@ final class Epochs {
   /** A turn may have begun just before the last epoch was logged. */
   private long leastFrontier;
 
+  /** How far this node's clock was ahead of the directory's time at the last epoch. */
+  private long leadMillis;
+
   private String lastHeader = "";
   private EpochLinks lastLinks = EpochLinks.NONE;
 
@@ -39,8 +43,12 @@ final class Epochs {
     poll = new EndPoll(calls);
   }
 
-  /** Archives all from the frontier to the turn's version. */
-  void add(Coordinator turn) {
+  /**
+   * Archives all from the frontier to the turn's version.
+   *
+   * @param askedAtMillis this node's time as it asked for that version
+   */
+  void add(Coordinator turn, long askedAtMillis) {
     HistoryReply now = turn.now();
     ClusterImage image = turn.image();
     long after = turn.state().archive().frontier();
@@ -51,12 +59,14 @@ final class Epochs {
         new ArrayList<>(shards.archive(now, image, image.placements(), after));
     files.addAll(new FarEnds(turn, shards, poll, files).answer());
     Catalog changed = image.catalog().version() > after ? image.catalog() : null;
+    Dating dating = withLeapOfOwnClock(now.dating(), askedAtMillis);
+    long doubtMillis = image.has(Level.THIRD) ? dating.doubtMillis() : 0;
     Epoch epoch =
         new Epoch(
             image.level(),
             after,
             now.version(),
-            now.timeMillis(),
+            dating.millis(),
             now.nextId(),
             turn.state().archive().header(),
             changed,
@@ -68,13 +78,26 @@ final class Epochs {
     ByteBuffer encoded = epoch.encode();
     String header =
         turn.uploads()
-            .put(nonce -> turn.layout().epoch(epoch, encoded.remaining(), nonce), encoded);
+            .put(
+                nonce -> turn.layout().epoch(epoch, doubtMillis, encoded.remaining(), nonce),
+                encoded);
     lastHeader = header;
     lastLinks = epoch.links();
     Stream<String> needed = unconfirmed(files, turn).map(ChangeFileRef::name);
     turn.confirm(Stream.concat(needed, Stream.of(header)).toList());
     turn.log(new HistoryCommand.Advance(after, now.version(), header));
     leastFrontier = after + 1;
+    leadMillis = Math.max(0, askedAtMillis - now.timeMillis());
+  }
+
+  /**
+   * A leader that has slept may answer before it has heard any node's time. So this node's clock
+   * counts if it has gained since the last epoch. One that stays ahead is left to the others' vote.
+   */
+  private Dating withLeapOfOwnClock(Dating told, long ownMillis) {
+    return ownMillis - leadMillis > told.millis() + Dating.ROUGHNESS_MILLIS
+        ? Dating.between(told.earliestMillis(), ownMillis)
+        : told;
   }
 
   /**

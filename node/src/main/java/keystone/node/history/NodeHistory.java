@@ -168,12 +168,13 @@ public final class NodeHistory {
   }
 
   private void takeTurn() {
+    long askedAtMillis = node.loop().epochMillis();
     HistoryReply now = Fiber.await(directory.lookWithRouting(image.version()));
     image = image.with(ImageDelta.decode(now.delta()));
     state = now.state();
     Coordinator turn = new Coordinator(now, image, directory, uploads, bucket);
     if (now.archiveLacks(now.version())) {
-      archiving.startIfIdle(() -> epochs.add(turn));
+      archiving.startIfIdle(() -> epochs.add(turn, askedAtMillis));
     }
     CheckpointSchedule schedule =
         new CheckpointSchedule(state.settingsGiven(own.offer().settings()));

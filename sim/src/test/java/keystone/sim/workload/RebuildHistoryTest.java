@@ -195,7 +195,7 @@ final class RebuildHistoryTest extends RebuildFixture {
             CutoffLog.EMPTY);
     // It cannot be decoded, so a rebuild that takes it fails.
     simulation.await(
-        blobs().put(former.epoch(foreign, 1, 1), ByteBuffer.allocate(1), Priority.BACKGROUND),
+        blobs().put(former.epoch(foreign, 0, 1, 1), ByteBuffer.allocate(1), Priority.BACKGROUND),
         LIMIT);
     takeBucket();
     rebuild();

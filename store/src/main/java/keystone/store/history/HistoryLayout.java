@@ -11,6 +11,7 @@ import keystone.blob.BlobInfo;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Dating;
 import keystone.wire.history.Epoch;
 
 /**
@@ -20,6 +21,7 @@ import keystone.wire.history.Epoch;
  * <pre>
  * history/checkpoints/CLUSTER/FIELDS  a {@link Description}
  * history/epochs/CLUSTER/FIELDS.SIZE  an {@link Epoch}
+ * history/epochs/CLUSTER/FIELDS.DOUBT.SIZE  one that may be so many milliseconds earlier
  * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
  * H/CLUSTER/changes/FIELDS.asks       one that asks for far ends (D10)
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
@@ -43,16 +45,21 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
   private static final int CHANGE_FOLDERS = 16;
   private static final String ASKS = ".asks";
   private static final Pattern FIELDS =
-      Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z.]+");
+      Pattern.compile(
+          ".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z]+(?:\\.(\\d{1,18})(?=\\.))?[0-9a-z.]*");
 
   /** An object, which is about the versions after one and through another. */
   public record Entry(
-      BlobInfo object, HistoryLayout layout, long through, long after, long timeMillis) {
+      BlobInfo object, HistoryLayout layout, long through, long after, Dating dating) {
+    public long timeMillis() {
+      return dating.millis();
+    }
+
     /** Copies of a cluster repeat its versions, in other owner epochs or at other times. */
     public boolean isOf(Checkpoint checkpoint) {
       return layout.ownerEpoch == checkpoint.ownerEpoch()
           && through == checkpoint.version()
-          && timeMillis == Math.max(0, checkpoint.timeMillis());
+          && timeMillis() == Math.max(0, checkpoint.timeMillis());
     }
   }
 
@@ -69,7 +76,9 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
                     BucketLayout.clusterOf(object.name()), Integer.parseInt(fields.group(1))),
                 Long.parseLong(fields.group(2)),
                 Long.parseLong(fields.group(3)),
-                Long.parseLong(fields.group(4))));
+                new Dating(
+                    Long.parseLong(fields.group(4)),
+                    fields.group(5) == null ? 0 : Long.parseLong(fields.group(5)))));
       }
     }
     return entries;
@@ -95,9 +104,10 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
     return descriptionFolder() + fields(version, version, timeMillis, nonce);
   }
 
-  public String epoch(Epoch epoch, int sizeBytes, long nonce) {
+  public String epoch(Epoch epoch, long doubtMillis, int sizeBytes, long nonce) {
     return epochFolder()
         + fields(epoch.after(), epoch.through(), epoch.timeMillis(), nonce)
+        + (doubtMillis == 0 ? "" : "." + doubtMillis)
         + "."
         + sizeBytes;
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A version that the bucket alone can give: a checkpoint, and the epochs from there on (A9).
  *
  * @param layout that of the cluster which wrote them
+ * @param doubtMillis how much earlier its time was by another clock (A14)
  * @param files hold every commit after the checkpoint and through the version, each once
  */
 public record RestorePoint(
@@ -20,6 +21,7 @@ public record RestorePoint(
     int level,
     long version,
     long timeMillis,
+    long doubtMillis,
     long nextId,
     Catalog catalog,
     List<ChangeFileRef> files) {
@@ -30,6 +32,7 @@ public record RestorePoint(
     private final List<ChangeFileRef> files = new ArrayList<>();
     private Catalog catalog;
     private @Nullable Epoch last;
+    private long lastDoubtMillis;
 
     Builder(HistoryLayout layout, Description base) {
       this.layout = layout;
@@ -38,7 +41,7 @@ public record RestorePoint(
     }
 
     /** Takes epochs that leave no gap. They may overlap each other, and the checkpoint. */
-    void add(Epoch epoch) {
+    void add(Epoch epoch, long doubtMillis) {
       long reached = last == null ? base.version() : last.through();
       for (ChangeFileRef file : epoch.files()) {
         if (file.overlaps(reached, epoch.through())) {
@@ -47,6 +50,7 @@ public record RestorePoint(
       }
       catalog = Objects.requireNonNullElse(epoch.catalog(), catalog);
       last = epoch;
+      lastDoubtMillis = doubtMillis;
     }
 
     RestorePoint build() {
@@ -57,6 +61,7 @@ public record RestorePoint(
               base.level(),
               base.version(),
               base.timeMillis(),
+              0,
               base.nextId(),
               catalog,
               List.of())
@@ -66,6 +71,7 @@ public record RestorePoint(
               Math.max(base.level(), last.level()),
               last.through(),
               last.timeMillis(),
+              lastDoubtMillis,
               last.nextId(),
               catalog,
               files);

@@ -90,18 +90,13 @@ public final class StoredHistory {
   /** The time of the latest checkpoint in each of a cluster's owner epochs. */
   public List<Instant> latestOfEachOwnerEpoch(long cluster) {
     Map<Integer, Instant> latest = new TreeMap<>();
-    checkpointsOf(cluster)
-        .forEach(entry ->
-            latest.put(entry.layout().ownerEpoch(), Instant.ofEpochMilli(entry.timeMillis())));
+    checkpointsOf(cluster).forEach(entry -> latest.put(entry.layout().ownerEpoch(), timeOf(entry)));
     return List.copyOf(latest.values());
   }
 
   public Span span(long cluster) {
     List<Entry> points = points(cluster);
-    return new Span(
-        cluster,
-        Instant.ofEpochMilli(points.getFirst().timeMillis()),
-        Instant.ofEpochMilli(points.getLast().timeMillis()));
+    return new Span(cluster, timeOf(points.getFirst()), timeOf(points.getLast()));
   }
 
   /** A cluster, and all that restores in place have joined it to in this bucket (K8). */
@@ -198,14 +193,40 @@ public final class StoredHistory {
   }
 
   /**
-   * The last point at or before a time. It throws if the bucket lacks an epoch on the way there.
+   * The last point at or before a time. It throws if the bucket lacks an epoch on the way there, or
+   * if the cluster's clocks disagreed on which point that is.
    */
   public Optional<RestorePoint> at(long cluster, Instant time) {
-    return points(cluster).reversed().stream()
-        .filter(point -> !Instant.ofEpochMilli(point.timeMillis()).isAfter(time))
-        // A point's own time means it, although a later owner epoch may have begun before.
-        .max(Comparator.comparing(point -> Instant.ofEpochMilli(point.timeMillis()).equals(time)))
-        .map(this::reach);
+    List<Entry> points = points(cluster);
+    Optional<Entry> last =
+        points.reversed().stream()
+            .filter(point -> !timeOf(point).isAfter(time))
+            // A point's own time means it, although a later owner epoch may have begun before.
+            .max(Comparator.comparing(point -> timeOf(point).equals(time)));
+    last.filter(point -> !timeOf(point).equals(time))
+        .ifPresent(point ->
+            requireNoDoubt(point, points.subList(points.indexOf(point) + 1, points.size()), time));
+    return last.map(this::reach);
+  }
+
+  /** The first later epoch that is surely after the time shows that the rest are too (A14). */
+  private static void requireNoDoubt(Entry certain, List<Entry> later, Instant time) {
+    List<Entry> doubtful =
+        later.stream()
+            .filter(point -> !HistoryLayout.isDescription(point.object().name()))
+            .takeWhile(
+                epoch -> !Instant.ofEpochMilli(epoch.dating().earliestMillis()).isAfter(time))
+            .toList();
+    if (!doubtful.isEmpty()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "the cluster's clocks disagreed at %s. By those that were ahead, the last point until then is the one dated %s, and it holds no later write. By the others it is the one dated %s. Give one of those two times"
+              .formatted(time, timeOf(certain), timeOf(doubtful.getLast())));
+    }
+  }
+
+  private static Instant timeOf(Entry point) {
+    return Instant.ofEpochMilli(point.timeMillis());
   }
 
   /**
@@ -341,15 +362,14 @@ public final class StoredHistory {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "the bucket lacks the archive from just before %s, so only a time before that gap can be restored, such as the checkpoint of %s"
-              .formatted(
-                  Instant.ofEpochMilli(chain.getLast().timeMillis()),
-                  Instant.ofEpochMilli(base.timeMillis())));
+              .formatted(timeOf(chain.getLast()), timeOf(base)));
     }
     RestorePoint.Builder point = new RestorePoint.Builder(base.layout(), description);
     ReadAhead.forEach(
         chain.reversed(),
         entry -> fetch(entry.object()),
-        (entry, bytes) -> point.add(Epoch.decode(bytes, entry.object().name())));
+        (entry, bytes) ->
+            point.add(Epoch.decode(bytes, entry.object().name()), entry.dating().doubtMillis()));
     return point.build();
   }
 

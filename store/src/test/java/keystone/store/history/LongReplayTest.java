@@ -77,7 +77,7 @@ final class LongReplayTest {
               EpochLinks.NONE,
               CutoffLog.EMPTY);
       ByteBuffer header = epoch.encode();
-      blobs.put(layout.epoch(epoch, header.remaining(), 7), header, Priority.DURABILITY).join();
+      blobs.put(layout.epoch(epoch, 0, header.remaining(), 7), header, Priority.DURABILITY).join();
     }
     System.out.println(
         "version " + new StoredHistory(blobs).at(0xa, Instant.MAX).orElseThrow().version());

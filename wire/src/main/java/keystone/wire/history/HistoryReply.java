@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The directory at one version, which holds all that was acknowledged before the request.
  *
  * @param changedAt neither the graph nor the catalog has changed after this version
- * @param timeMillis the time of day, as checkpoints and epochs show it
+ * @param dating the time of day, as checkpoints and epochs show it
  * @param nextId above every id that has been given out
  * @param catalog that of the checkpoint asked for, unless that has gone
  * @param delta for {@code ImageDelta.decode}
@@ -27,7 +27,7 @@ public record HistoryReply(
     long id,
     long version,
     long changedAt,
-    long timeMillis,
+    Dating dating,
     ClusterTime time,
     long nextId,
     HistoryState state,
@@ -38,6 +38,10 @@ public record HistoryReply(
     CutoffLog cutoffs)
     implements Message {
   public static final int TAG = 51;
+
+  public long timeMillis() {
+    return dating.millis();
+  }
 
   /** Whether there is an archive, and it may lack a change from this version or before. */
   public boolean archiveLacks(long through) {
@@ -54,7 +58,7 @@ public record HistoryReply(
         in.readLong(),
         in.readVarLong(),
         in.readVarLong(),
-        in.readLong(),
+        new Dating(in.readLong(), in.has(Level.THIRD) ? in.readVarLong() : 0),
         ClusterTime.read(in),
         in.readVarLong(),
         HistoryState.read(in),
@@ -70,7 +74,10 @@ public record HistoryReply(
     out.writeLong(id);
     out.writeVarLong(version);
     out.writeVarLong(changedAt);
-    out.writeLong(timeMillis);
+    out.writeLong(dating.millis());
+    if (out.has(Level.THIRD)) {
+      out.writeVarLong(dating.doubtMillis());
+    }
     time.write(out);
     out.writeVarLong(nextId);
     state.write(out);
