@@ -40,7 +40,7 @@ class ExpiryTest {
         Transaction earlier = session.beginTransaction()) {
       String all = "MATCH ()-[e:PAID]->() RETURN count(e)";
       assertThat(earlier.run(all).single().get(0).asLong()).isEqualTo(6004);
-      cluster.query("CALL keystone.expireBefore('PAID', 'ts', 5001)");
+      cluster.query("CALL keystone.expireBefore('PAID', 'ts', 5001, {dropLateEdges: true})");
       assertThat(earlier.run(all).single().get(0).asLong()).isEqualTo(6004);
     }
     assertPaid(cluster, 1004);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,21 @@ class RetainedImportTest extends ImportFixture {
     assertThat(cluster.graph()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, 1600000000000, is before the cutoff",
+    "true, 1700000000, looks like seconds",
+    "false, 1700000000, looks like seconds"
+  })
+  void soIsOneThatACutoffAloneObjectsTo(boolean refusesLate, String time, String why)
+      throws IOException {
+    cluster.setTime("T", "ts", each -> withCutoff(each).refusingLateEdges(refusesLate));
+    addFiles("ts", time);
+
+    assertThatThrownBy(this::load).hasMessageContainingAll("line 3", why);
+    assertThat(cluster.graph()).isEmpty();
+  }
+
   @Test
   void aStoppedOneTakesAnyTime() throws IOException {
     cluster.setRetention("T", "ts", Retention.stopped(1, A_DAY.unit(), A_DAY.rules()));
@@ -52,17 +68,13 @@ class RetainedImportTest extends ImportFixture {
 
   @Test
   void soDoesAFirstCutoff() throws IOException {
-    cluster.beforeFence =
-        () ->
-            cluster.setTime(
-                "T",
-                "ts",
-                time ->
-                    time.with(
-                        null,
-                        Cutoffs.NONE.raisedTo(A_DAY.expiry(time.type(), time.property()), 1)));
+    cluster.beforeFence = () -> cluster.setTime("T", "ts", RetainedImportTest::withCutoff);
     addFiles("ts", "1700000000");
     assertThatThrownBy(this::load).hasMessageContaining("Run the import again");
+  }
+
+  private static TimeProperty withCutoff(TimeProperty time) {
+    return time.with(null, Cutoffs.NONE.raisedTo(A_DAY.expiry(time.type(), time.property()), 1));
   }
 
   private void addFiles(String heading, String time) throws IOException {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.TimeCommand;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The directory keeps a type's edges for 100 s, while its members' clocks go wrong (E2). */
@@ -158,34 +156,28 @@ final class RetentionTest {
     assertThat(cluster.status().stalledJobs()).isEmpty();
   }
 
-  /**
-   * Two clusters read the same clocks throughout. Those of one were slow and are put right, so it
-   * should catch up. Those of the other leap ahead, so catching up would expire all its live edges.
-   */
+  /** Clocks that are put right read just like those that leap, where catching up loses edges. */
   @Test
-  @Tag("known-issue")
-  void oneThatWasDeclaredUnderSlowClocksRunsOnceTheyAreRight() {
-    long leapSeconds = DAYS.toSeconds(2);
-    long afterCorrection = new RetentionTest().lagAfterLeap(-leapSeconds, leapSeconds);
-    long afterMistake = new RetentionTest().lagAfterLeap(0, leapSeconds);
-    assertThat(afterMistake).isGreaterThanOrEqualTo(leapSeconds);
-    assumeFalse(
-        afterCorrection == afterMistake,
-        "Known issue: clocks that are put right look like a leap, which halts the retention");
-    assertThat(afterCorrection).isBetween(0L, 2L);
-  }
-
-  /** Returns how far the retention ends up behind the clocks. */
-  private long lagAfterLeap(long errorSeconds, long leapSeconds) {
-    setNodesClocks(1_000 * errorSeconds);
-    restartAll(1_000 * errorSeconds);
+  void oneThatWasDeclaredUnderSlowClocksKeepsItsEdgesAndSaysSoUntilItIsSetAgain() {
+    long errorSeconds = DAYS.toSeconds(2);
+    setNodesClocks(-1_000 * errorSeconds);
+    restartAll(-1_000 * errorSeconds);
     makeNames();
-    declareAt(trueSeconds() + errorSeconds);
+    declareAt(trueSeconds() - errorSeconds);
     cluster.runMillis(5_000);
-    setNodesClocks(1_000 * (errorSeconds + leapSeconds));
-    restartAll(1_000 * (errorSeconds + leapSeconds));
+    Expiry before = expiry();
+
+    setNodesClocks(0);
+    restartAll(0);
     cluster.runMillis(5_000);
-    return trueSeconds() + errorSeconds + leapSeconds - KEPT_SECONDS - expiry().secondsBefore();
+    assertThat(expiry()).isEqualTo(before);
+    assertThat(cluster.status().stalledJobs())
+        .singleElement(STRING)
+        .contains("have stopped expiring", "keystone.setRetention");
+
+    declareAt(trueSeconds());
+    assertOnTime();
+    assertThat(cluster.status().stalledJobs()).isEmpty();
   }
 
   @Test

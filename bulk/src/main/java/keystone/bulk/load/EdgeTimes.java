@@ -6,8 +6,9 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 
 /**
- * Holds imported edges to their types' retentions, as statements are, and counts those that expire
- * at once. An edge whose time passes during the import was not late. Any worker may call.
+ * Holds imported edges to their types' retentions and cutoffs, as statements are, and counts those
+ * that expire at once. An edge whose time passes during the import was not late. Any worker may
+ * call.
  */
 final class EdgeTimes {
   private final Catalog catalog;
@@ -23,7 +24,7 @@ final class EdgeTimes {
     return time != null && time.expires();
   }
 
-  /** Rejects the row if its type's retention objects to its time. */
+  /** Rejects the row if its type objects to its time. */
   void check(RowContext rows, int row, int type) {
     TimeProperty time = catalog.time(type);
     Object value = time == null ? null : rows.value(time.property(), row);

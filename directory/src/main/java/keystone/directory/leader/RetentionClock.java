@@ -12,9 +12,6 @@ import keystone.wire.directory.RetentionAge;
  * whole cluster, and expiring late loses nothing, so only an operator can vouch for the rest.
  */
 final class RetentionClock {
-  /** So short a leap is believed, so that a restart leaves no lag. */
-  private static final long SLACK_SECONDS = 60;
-
   private Retention retention;
 
   /** A time since 1970 that had come at {@link #reachedAtNanos}. */
@@ -53,7 +50,7 @@ final class RetentionClock {
       return retention.clockSeconds();
     }
     long countedSeconds = countedSeconds(nowNanos);
-    return agreedSeconds - countedSeconds <= SLACK_SECONDS + retention.usualLagSeconds()
+    return agreedSeconds - countedSeconds <= Retention.SLACK_SECONDS + retention.usualLagSeconds()
         ? agreedSeconds
         : countedSeconds;
   }

@@ -29,6 +29,7 @@ public final class CatalogPreview {
       case IndexCommand.DropIndex drop -> editor.dropIndex(drop.name());
       case TimeCommand.SetTimeProperty time -> editor.times().set(time);
       case TimeCommand.SetRetention set -> editor.times().setRetention(set);
+      case TimeCommand.SetLateEdges set -> editor.times().setLateEdges(set);
       case TimeCommand.Expire set -> editor.times().expire(set.expiry());
       case SessionCommand.OpenFence fence -> editor.open(fence);
       case SessionCommand.Requirement _, SessionCommand.DropCheckpoint _ -> {}

@@ -90,6 +90,8 @@ record SessionCommands(
         case TimeCommand.SetTimeProperty time -> catalog.edit(editor -> editor.times().set(time));
         case TimeCommand.SetRetention set ->
             catalog.edit(editor -> editor.times().setRetention(set));
+        case TimeCommand.SetLateEdges set ->
+            catalog.edit(editor -> editor.times().setLateEdges(set));
         case TimeCommand.Expire set -> catalog.edit(editor -> editor.times().expire(set.expiry()));
         case SessionCommand.SetFeed set -> catalog.edit(editor -> editor.setFeed(set.mode()));
         case IndexCommand.SetCommonValue set -> catalog.setCommonValue(set);

@@ -41,6 +41,7 @@ record SettingVersions(long ofAny, Map<Integer, Long> byType) {
     return switch (setting) {
       case TimeCommand.SetTimeProperty time -> time.type();
       case TimeCommand.SetRetention retention -> retention.type();
+      case TimeCommand.SetLateEdges late -> late.type();
       case TimeCommand.Expire cutoff -> cutoff.expiry().type();
       default -> FEED;
     };

@@ -36,7 +36,7 @@ final class TimeProperties {
     TimeProperty time = old.time(set.type());
     TimeProperty next = new TimeProperty(set.type(), set.property(), set.recentWindow());
     if (time != null && (time.retention() != null || !time.cutoffs().equals(Cutoffs.NONE))) {
-      next = next.with(time.retention(), old.timeToExpireBy(set.type(), set.property()).cutoffs());
+      next = old.timeToExpireBy(set.type(), set.property()).withRecentWindow(set.recentWindow());
     }
     put(next);
   }
@@ -44,6 +44,10 @@ final class TimeProperties {
   void setRetention(TimeCommand.SetRetention set) {
     TimeProperty time = old.timeToExpireBy(set.type(), set.property());
     put(time.with(set.retention(), time.cutoffs()));
+  }
+
+  void setLateEdges(TimeCommand.SetLateEdges set) {
+    put(old.timeToExpireBy(set.type(), set.property()).refusingLateEdges(set.refused()));
   }
 
   void expire(Expiry expiry) {

@@ -36,6 +36,12 @@ public record NumberCutoff(Unit unit, long seconds) {
         : other.firstApparent();
   }
 
+  /** The unit of a number that is taken for a time in a coarser one than this, or null. */
+  public @Nullable Unit coarserUnitOf(long number) {
+    Unit other = unitOf(number);
+    return other != null && isFinerThan(other) ? other : null;
+  }
+
   /** The coarsest unit in which a number is taken for a time, or null. */
   public @Nullable Unit unitOf(long number) {
     for (Unit other : UNITS) {

@@ -20,6 +20,9 @@ public record Retention(long seconds, Unit unit, long clockSeconds, Rules rules)
   /** A longer gap since the last move is closed only by an operator. */
   public static final long MAX_GAP_SECONDS = DAYS.toSeconds(1);
 
+  /** Clocks that are so little ahead are believed, so that a restart leaves no lag. */
+  public static final long SLACK_SECONDS = 60;
+
   /** A hundred years, which keeps every cutoff within a long in any unit. */
   public static final long MAX_SECONDS = DAYS.toSeconds(36_525);
 

@@ -13,10 +13,20 @@ import org.jspecify.annotations.Nullable;
  * @param recentWindow edges this close to the latest, in the property's own unit, are stored apart
  *     so that they can stay in memory; 0 for no such window. Only a hint
  * @param retention null unless the directory moves the cutoff by the clock
+ * @param refusesLateEdges whether no edge may be written with a time that has expired. A running
+ *     retention has its own rule instead
  */
 public record TimeProperty(
-    int type, int property, long recentWindow, @Nullable Retention retention, Cutoffs cutoffs) {
+    int type,
+    int property,
+    long recentWindow,
+    @Nullable Retention retention,
+    Cutoffs cutoffs,
+    boolean refusesLateEdges) {
   static final int FORMAT = 4;
+
+  /** The same bytes, for one that refuses late edges. None does before the third level. */
+  private static final int REFUSING_FORMAT = 5;
 
   public TimeProperty(int type, int property) {
     this(type, property, 0);
@@ -24,7 +34,7 @@ public record TimeProperty(
 
   /** One by which nothing expires. */
   public TimeProperty(int type, int property, long recentWindow) {
-    this(type, property, recentWindow, null, Cutoffs.NONE);
+    this(type, property, recentWindow, null, Cutoffs.NONE, false);
   }
 
   /**
@@ -73,10 +83,20 @@ public record TimeProperty(
     return current != null && current.hasExpired(time);
   }
 
+  /** Whether an edge may be written with a time that has expired. */
+  public boolean dropsLateEdges() {
+    return retention == null || retention.isStopped()
+        ? !refusesLateEdges
+        : retention.rules().dropsLateEdges();
+  }
+
   /** Why no edge may be given this time, as the rest of a sentence about it; or else null. */
   public @Nullable String objectionTo(@Nullable Object time) {
-    if (time == null || retention == null || retention.isStopped()) {
+    if (time == null) {
       return null;
+    }
+    if (retention == null || retention.isStopped()) {
+      return hasExpired(time) ? objectionToLate(time) : null;
     }
     String misfit = retention.rules().allowsOtherTimes() ? null : retention.misfit(time);
     if (misfit != null) {
@@ -87,9 +107,25 @@ public record TimeProperty(
         : null;
   }
 
+  /** A number in a coarser unit than the cutoff's only seems late, so it is never dropped. */
+  private @Nullable String objectionToLate(Object time) {
+    if (time instanceof Number) {
+      long cutoff = cutoff(TimeKind.INTEGER).whole();
+      long number = TimePoint.of(time).whole();
+      Retention.Unit unit = NumberCutoff.of(cutoff).coarserUnitOf(number);
+      if (unit != null) {
+        return "looks like %s (%d), but the cutoff %d is in a finer unit, so the edge would expire at once"
+            .formatted(unit.label(), number, cutoff);
+      }
+    }
+    return refusesLateEdges
+        ? "is before the cutoff, so the edge would expire at once. To take such edges and drop them, call keystone.expireBefore with dropLateEdges"
+        : null;
+  }
+
   /**
-   * Whether it may object to a time that its earlier state took, other than because the clock has
-   * run on. That is never so of an earlier release's retention, which takes every time.
+   * Whether its retention may object to a time that its earlier state took, other than because the
+   * clock has run on. That is never so of an earlier release's retention, which takes every time.
    */
   public boolean isStricterThan(@Nullable TimeProperty earlier) {
     if (retention == null
@@ -149,7 +185,16 @@ public record TimeProperty(
   }
 
   public TimeProperty with(@Nullable Retention newRetention, Cutoffs newCutoffs) {
-    return new TimeProperty(type, property, recentWindow, newRetention, newCutoffs);
+    return new TimeProperty(
+        type, property, recentWindow, newRetention, newCutoffs, refusesLateEdges);
+  }
+
+  public TimeProperty refusingLateEdges(boolean refuses) {
+    return new TimeProperty(type, property, recentWindow, retention, cutoffs, refuses);
+  }
+
+  public TimeProperty withRecentWindow(long window) {
+    return new TimeProperty(type, property, window, retention, cutoffs, refusesLateEdges);
   }
 
   /** Format 1 starts with the type. Later ones start with a token of none, and their number. */
@@ -158,18 +203,19 @@ public record TimeProperty(
     if (first != Catalog.UNKNOWN) {
       return new TimeProperty(first, in.readVarInt(), in.readVarLong());
     }
-    int format = in.readFormat("a time property", FORMAT);
+    int format = in.readFormat("a time property", REFUSING_FORMAT);
     return new TimeProperty(
         in.readVarInt(),
         in.readVarInt(),
         in.readVarLong(),
         in.readOptional(from -> Retention.read(from, format)),
-        Cutoffs.read(in, format));
+        Cutoffs.read(in, format),
+        format == REFUSING_FORMAT);
   }
 
   void write(ByteWriter out) {
     out.writeVarInt(Catalog.UNKNOWN);
-    out.writeByte(FORMAT);
+    out.writeByte(refusesLateEdges ? REFUSING_FORMAT : FORMAT);
     out.writeVarInt(type);
     out.writeVarInt(property);
     out.writeVarLong(recentWindow);

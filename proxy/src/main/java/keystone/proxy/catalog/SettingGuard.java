@@ -34,6 +34,7 @@ public final class SettingGuard {
     return switch (change) {
       case TimeCommand.SetTimeProperty _,
           TimeCommand.SetRetention _,
+          TimeCommand.SetLateEdges _,
           SessionCommand.SetFeed _,
           TimeCommand.Expire _ ->
           new SessionCommand.Setting(seenVersion, change);

@@ -17,10 +17,12 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.NumberCutoff;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimePoint;
 import keystone.model.catalog.TimeProperty;
+import keystone.model.io.Level;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
@@ -68,7 +70,11 @@ public record ExpiryChanges(
     return switch (change) {
       case ExpiryChange.Retain retain -> retain(retain, stored, time, action);
       case ExpiryChange.Stop _ ->
-          edit(time, List.of(new TimeCommand.SetRetention(type, property, null)), action);
+          edit(
+              time,
+              withLateEdges(
+                  new TimeCommand.SetRetention(type, property, null), time, time.dropsLateEdges()),
+              action);
       case ExpiryChange.Before before -> expire(before, stored, time, action);
     };
   }
@@ -95,14 +101,22 @@ public record ExpiryChanges(
         Optional.ofNullable(time.retention()).map(retention -> retention.movedAt(0)));
   }
 
+  /** Adds the rule for late edges, if it changes and the cluster can store it. */
+  private List<SessionCommand> withLateEdges(
+      SessionCommand change, TimeProperty time, boolean dropped) {
+    return time.refusesLateEdges() == dropped && administration.loop().level().has(Level.THIRD)
+        ? List.of(change, new TimeCommand.SetLateEdges(time.type(), time.property(), !dropped))
+        : List.of(change);
+  }
+
   private CatalogEdit expire(
       ExpiryChange.Before before, StoredTimes stored, TimeProperty time, String action) {
     TimePoint cutoff = before.time();
     boolean numbers = before.kind().isNumber();
     if (!numbers) {
-      awaitPast(cutoff.ceiling());
+      awaitPast(cutoff.ceiling(), "");
     } else if (time.retention() != null) {
-      awaitPast(Math.ceilDiv(cutoff.ceiling(), time.retention().unit().of(1)));
+      awaitPast(Math.ceilDiv(cutoff.ceiling(), time.retention().unit().of(1)), "");
     }
 
     // A kind that an earlier release kept stays so, until a cutoff of that very kind is given.
@@ -116,22 +130,44 @@ public record ExpiryChanges(
                 kinds,
                 numbers ? cutoff : TimePoint.NEVER,
                 numbers ? TimePoint.NEVER : cutoff));
-    CatalogEdit edit = edit(time, List.of(expire), action);
-    if (!time.isLeapTo(before.kind(), cutoff)) {
+    CatalogEdit edit = edit(time, withLateEdges(expire, time, before.dropsLateEdges()), action);
+    if (before.allowsOtherTimes()) {
       return edit;
     }
     ExpiryFit fit = new ExpiryFit(stored, before, time);
+    if (!time.isLeapTo(before.kind(), cutoff)) {
+      awaitPastInStoredUnit(before, fit);
+      return edit;
+    }
     fit.requireFit(before.kind(), cutoff);
+    awaitPastInStoredUnit(before, fit);
     return edit.judgedAgain(
         time.type(),
         latest -> {
-          fit.readBy(latest::apply).requireStillFit(before.kind(), cutoff);
+          ExpiryFit again = fit.readBy(latest::apply);
+          again.requireFit(before.kind(), cutoff);
+          awaitPastInStoredUnit(before, again);
           return edit.changes();
         });
   }
 
+  /** An early time in a finer unit reads as one in the future, as 1971 in milliseconds does. */
+  private void awaitPastInStoredUnit(ExpiryChange.Before before, ExpiryFit fit) {
+    long cutoff = before.time().ceiling();
+    Retention.Unit unit = NumberCutoff.of(cutoff).unit();
+    if (before.kind().isNumber()
+        && cutoff >= unit.firstApparent()
+        && !ExpiryFit.isPastEveryUnit(cutoff)
+        && fit.outrunsStoredTimes(cutoff, administration.time().certainSeconds())) {
+      awaitPast(
+          Math.ceilDiv(cutoff, unit.of(1)),
+          ". The times of '%s' look like %s, and all would expire. Give the cutoff in that unit, or pass allowOtherTimes"
+              .formatted(before.type(), unit.label()));
+    }
+  }
+
   /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
-  private void awaitPast(long seconds) {
+  private void awaitPast(long seconds, String advice) {
     for (int i = 0; ; i++) {
       ClusterTime now = administration.time();
       if (seconds <= now.certainSeconds()) {
@@ -140,7 +176,9 @@ public record ExpiryChanges(
       if (seconds - now.certainSeconds() > MAX_LAG_SECONDS || i == POLLS) {
         throw new KeystoneException(
             ErrorCode.ARGUMENT,
-            "A cutoff cannot lie in the future, since new edges would expire. " + describe(now));
+            "A cutoff cannot lie in the future, since new edges would expire. "
+                + describe(now)
+                + advice);
       }
       lifeline.sleepForJob(POLL_NANOS);
     }
@@ -158,6 +196,7 @@ public record ExpiryChanges(
           ErrorCode.ARGUMENT,
           "A retention needs clocks that agree to within a day. " + describe(now));
     }
+    requireNoFastClocks(now);
     Retention retention =
         Retention.declared(retain.seconds(), retain.unit(), now.certainSeconds())
             .with(Retention.Rules.of(retain.dropsLateEdges(), retain.allowsOtherTimes()));
@@ -217,6 +256,16 @@ public record ExpiryChanges(
         && retention.unit() == unit;
   }
 
+  /** Nothing tells fast clocks there from a slow one here, and only the first loses edges. */
+  private void requireNoFastClocks(ClusterTime now) {
+    if (now.certainSeconds() - administration.ownSeconds() > Retention.SLACK_SECONDS) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "Edges could expire early, since the cluster's clocks are over a minute ahead of this proxy's. %s. Put the clocks right"
+              .formatted(describeBeside(now)));
+    }
+  }
+
   /**
    * The cluster's clocks outvote a proxy's that is over a day ahead, unless the type's edges bear
    * it out. Then it is the cluster's that are wrong, and putting them right would stop the
@@ -236,11 +285,16 @@ public record ExpiryChanges(
             .isPresent()) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
-          "A retention needs clocks that agree to within a day. The cluster's time is %s, and this proxy's %s. Put the clocks right, and restart the directory's members if theirs were behind"
-              .formatted(
-                  Instant.ofEpochSecond(now.certainSeconds()),
-                  Instant.ofEpochSecond(administration.ownSeconds())));
+          "A retention needs clocks that agree to within a day. %s. Put the clocks right, and restart the directory's members if theirs were behind"
+              .formatted(describeBeside(now)));
     }
+  }
+
+  private String describeBeside(ClusterTime now) {
+    return "The cluster's time is %s, and this proxy's %s"
+        .formatted(
+            Instant.ofEpochSecond(now.certainSeconds()),
+            Instant.ofEpochSecond(administration.ownSeconds()));
   }
 
   private static String describe(ClusterTime now) {

@@ -73,8 +73,19 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     }
   }
 
-  void requireStillFit(TimeKind kind, TimePoint cutoff) {
-    requireFit(kind, cutoff);
+  /**
+   * Whether a cutoff for numbers has yet to come in the unit of the stored times, and would expire
+   * them all. A type whose own times have got that far goes by another clock, or by none.
+   */
+  boolean outrunsStoredTimes(long cutoff, long nowSeconds) {
+    Unit unit = NumberCutoff.of(cutoff).unit();
+    long now = unit.of(nowSeconds);
+    // What a cutoff in the next finer unit was meant to keep counts, even from before 2001.
+    long first = Math.min(unit.firstApparent(), cutoff / Unit.MILLISECONDS.of(1));
+    return cutoff > now
+        && declared.cutoff(TimeKind.INTEGER).whole() <= now
+        && stored.oneBetween(cutoff, unit.lastApparent()).findAny().isEmpty()
+        && stored.oneBetween(first, unit.lastApparent()).findAny().isPresent();
   }
 
   /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
@@ -140,10 +151,7 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     }
   }
 
-  /**
-   * Numbers need not count from 1970, so only those that look as if they did are judged. A cutoff
-   * past every unit's times is no mistake of the unit.
-   */
+  /** Numbers need not count from 1970, so only those that look as if they did are judged. */
   private void requireSameUnit(long cutoff, List<Object> sample) {
     NumberCutoff meant = NumberCutoff.of(cutoff);
     List<Long> numbers = numbersIn(withNumbersIn(sample, meant::isFinerThan, meant));
@@ -152,14 +160,17 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
         own != null && numbers.stream().allMatch(n -> n / Unit.TOWARDS_NEXT > own.lastApparent());
     for (long number : numbers) {
       Unit unit = meant.unitOf(number);
-      if (unit != null
-          && cutoff <= Unit.NANOSECONDS.lastApparent()
-          && (expiresNone || meant.isFinerThan(unit))) {
+      if (unit != null && !isPastEveryUnit(cutoff) && (expiresNone || meant.isFinerThan(unit))) {
         throw refusal(
             "The cutoff %d is in another unit than times of '%s' such as %d, which looks like %s"
                 .formatted(cutoff, change.type(), number, unit.label()));
       }
     }
+  }
+
+  /** Such a cutoff is meant to expire everything, and is no mistake of the unit. */
+  static boolean isPastEveryUnit(long cutoff) {
+    return cutoff > Unit.NANOSECONDS.lastApparent();
   }
 
   /** For a property that no edge has. Once the type expires, those with it may all have gone. */

@@ -22,9 +22,9 @@ import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edges that a statement has written with a time that has expired, or that their retention
- * objects to. They are judged at its end, since it may yet change or delete them. No read finds an
- * expired one, but a variable may still hold it, so it must be deleted with either of its ends.
+ * The edges that a statement has written with a time that has expired, or that their type objects
+ * to. They are judged at its end, since it may yet change or delete them. No read finds an expired
+ * one, but a variable may still hold it, so it must be deleted with either of its ends.
  */
 final class ExpiredWrites {
   private final Execution execution;
@@ -97,7 +97,7 @@ final class ExpiredWrites {
     }
   }
 
-  /** Throws if a retention refuses one of them, and else returns how many have expired. */
+  /** Throws if a type refuses one of them, and else returns how many have expired. */
   long judge() {
     Catalog catalog = execution.graph().draftCatalog();
     Entities entities = execution.entities();

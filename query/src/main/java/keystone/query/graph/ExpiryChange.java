@@ -24,7 +24,17 @@ public sealed interface ExpiryChange {
   /** Ends the retention, and leaves the cutoffs where they are. */
   record Stop(String type, String property) implements ExpiryChange {}
 
-  /** Raises the cutoffs of all numbers, or of all other times, as the kind is one or the other. */
-  record Before(String type, String property, TimeKind kind, TimePoint time)
+  /**
+   * Raises the cutoffs of all numbers, or of all other times, as the kind is one or the other.
+   *
+   * @param allowsOtherTimes whether to leave it unchecked against the stored times
+   */
+  record Before(
+      String type,
+      String property,
+      TimeKind kind,
+      TimePoint time,
+      boolean dropsLateEdges,
+      boolean allowsOtherTimes)
       implements ExpiryChange {}
 }

@@ -5,7 +5,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import keystone.cypher.ast.Procedure.Access;
@@ -27,7 +26,6 @@ final class ExpiryProcedures {
   private static final String UNIT = "unit";
   private static final String DROP_LATE_EDGES = "dropLateEdges";
   private static final String ALLOW_OTHER_TIMES = "allowOtherTimes";
-  private static final List<String> OPTIONS = List.of(UNIT, DROP_LATE_EDGES, ALLOW_OTHER_TIMES);
 
   static final List<Definition> ALL =
       List.of(
@@ -39,7 +37,7 @@ final class ExpiryProcedures {
               call -> call.management().changeExpiry(retention(call))),
           Definition.action(
               Access.SCHEMA,
-              "keystone.expireBefore(type: STRING, property: STRING, time: ANY)",
+              "keystone.expireBefore(type: STRING, property: STRING, time: ANY, options?: MAP)",
               "Expires a type's edges from before a time.",
               call -> call.management().changeExpiry(cutoff(call))),
           Definition.of(
@@ -60,7 +58,12 @@ final class ExpiryProcedures {
   private static ExpiryChange retention(Call call) {
     String type = call.name(0);
     String property = call.name(1);
-    Map<?, ?> options = call.argument(3) != null ? options(call.argument(3)) : Map.of();
+    Object given = call.argument(3);
+    // A unit may stand for the map that holds only it.
+    Map<?, ?> options =
+        given == null || given instanceof Map
+            ? options("A retention", given, List.of(UNIT, DROP_LATE_EDGES, ALLOW_OTHER_TIMES))
+            : Map.of(UNIT, given);
     Retention.Unit unit =
         options.containsKey(UNIT) ? unit(options.get(UNIT)) : Retention.Unit.SECONDS;
     return switch (call.argument(2)) {
@@ -86,7 +89,15 @@ final class ExpiryProcedures {
       throw Columns.mismatch("a number, a date, a localdatetime or a datetime", time);
     }
     TimePoint cutoff = TimePoint.of(time instanceof LocalDate date ? date.atStartOfDay() : time);
-    return new ExpiryChange.Before(type, property, kind, cutoff);
+    Map<?, ?> options =
+        options("A cutoff", call.argument(3), List.of(DROP_LATE_EDGES, ALLOW_OTHER_TIMES));
+    return new ExpiryChange.Before(
+        type,
+        property,
+        kind,
+        cutoff,
+        flag(options, DROP_LATE_EDGES),
+        flag(options, ALLOW_OTHER_TIMES));
   }
 
   private static List<?> describe(TimeProperty time, Catalog catalog) {
@@ -99,7 +110,7 @@ final class ExpiryProcedures {
         retention == null ? null : retention.unit().label(),
         firstKept(expiry, TimeKind.INTEGER),
         firstKept(expiry, TimeKind.DATETIME),
-        retention == null ? null : retention.rules().dropsLateEdges(),
+        retention == null ? time.dropsLateEdges() : retention.rules().dropsLateEdges(),
         retention == null ? null : retention.rules().allowsOtherTimes(),
         time.keptKinds().stream().map(TimeKind::plural).toList(),
         firstKept(expiry, TimeKind.FRACTIONAL_FLOAT));
@@ -124,15 +135,17 @@ final class ExpiryProcedures {
     return Instant.ofEpochSecond(time.whole(), time.nanos()).atZone(ZoneOffset.UTC);
   }
 
-  /** A unit may stand for the map that holds only it. */
-  private static Map<?, ?> options(@Nullable Object argument) {
+  private static Map<?, ?> options(String owner, @Nullable Object argument, List<String> known) {
+    if (argument == null) {
+      return Map.of();
+    }
     if (!(argument instanceof Map<?, ?> options)) {
-      return Collections.singletonMap(UNIT, argument);
+      throw Columns.mismatch("a map of options", argument);
     }
     for (Object key : options.keySet()) {
-      if (!OPTIONS.contains(key)) {
+      if (!known.contains(key)) {
         throw new KeystoneException(
-            ErrorCode.ARGUMENT, "A retention has no option '%s', only %s".formatted(key, OPTIONS));
+            ErrorCode.ARGUMENT, "%s has no option '%s', only %s".formatted(owner, key, known));
       }
     }
     return options;

@@ -172,7 +172,9 @@ public record Client(Database database, History history, RandomGenerator random)
       }
       return true;
     } catch (KeystoneException e) {
-      if (e.code() == ErrorCode.CONSTRAINT_VIOLATED) {
+      if (e.code() == ErrorCode.CONSTRAINT_VIOLATED && history.mayBeRefusedAsLate(write)) {
+        history.denied().put(write.number(), e.getMessage());
+      } else if (e.code() == ErrorCode.CONSTRAINT_VIOLATED) {
         history.clashes().add(new History.Clash(write, floor, history.newestVersionSeen()));
         history.denied().put(write.number(), e.getMessage());
       } else if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {

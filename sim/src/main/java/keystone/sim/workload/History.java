@@ -73,6 +73,15 @@ public final class History {
     newestVersionSeen = Math.max(newestVersionSeen, version);
   }
 
+  /** Only the cutoff of tips refuses late edges, and only one that somebody has asked for. */
+  boolean mayBeRefusedAsLate(Write write) {
+    return write.kind() == Write.Kind.TIP
+        && writes.values().stream()
+            .anyMatch(other ->
+                other.kind() == Write.Kind.EXPIRE_TIPS
+                    && other.number() - Write.KEPT_OPERATIONS > write.number());
+  }
+
   Write drawWrite(RandomGenerator random) {
     return began(
         random.nextInt(5) == 0

@@ -97,7 +97,10 @@ public record Write(
     CLAIM,
     // These are changes of the catalog, and no transactions.
     EXPIRE_TIPS("CALL keystone.expireBefore('TIPPED', 'op', $op - " + KEPT_OPERATIONS + ")"),
-    EXPIRE_LINKS("CALL keystone.expireBefore('LINKED', 'op', $op - " + KEPT_OPERATIONS + ")");
+    EXPIRE_LINKS(
+        "CALL keystone.expireBefore('LINKED', 'op', $op - "
+            + KEPT_OPERATIONS
+            + ", {dropLateEdges: true})");
 
     private final String script;
 

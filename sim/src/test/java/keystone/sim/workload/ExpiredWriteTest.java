@@ -26,7 +26,7 @@ final class ExpiredWriteTest {
   void load() {
     cluster.run(0, "CREATE CONSTRAINT FOR (n:A) REQUIRE n.id IS UNIQUE");
     cluster.run(0, "CREATE (:A {id: 1})-[:T {ts: 100, n: 1}]->(:A {id: 2})");
-    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 10)");
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 10, {dropLateEdges: true})");
   }
 
   @Test

@@ -142,12 +142,22 @@ final class JudgedAtCommitTest {
 
   @Test
   void aShortWriteIsJudgedByACutoffThatItsProxyHasNotHeardOf() {
-    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 5)");
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 5, {dropLateEdges: true})");
     String write = "MATCH (a:A {id: 1}) CREATE (a)-[:T {ts: 10}]->(a)";
-    cluster.runUnheard("CALL keystone.expireBefore('T', 'ts', 20)");
+    cluster.runUnheard("CALL keystone.expireBefore('T', 'ts', 20, {dropLateEdges: true})");
     CompletableFuture<Long> late =
         cluster.start(
             1, one -> one.runAndCommit(one.prepare(write), Map.of(), _ -> {}).lateEdges());
     assertThat(cluster.await(late)).isOne();
+  }
+
+  @Test
+  void andIsRefusedByOneThatDropsNoEdge() {
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 5)");
+    cluster.runUnheard("CALL keystone.expireBefore('T', 'ts', 20)");
+    assertThat(
+            cluster.outcome(
+                1, Identity.ANONYMOUS, "MATCH (a:A {id: 1}) CREATE (a)-[:T {ts: 10}]->(a)"))
+        .contains("before the cutoff");
   }
 }

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import keystone.proxy.access.Identity;
 import keystone.runtime.Fiber;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edge that would expire as it is written is refused, or else counted. */
@@ -21,6 +24,11 @@ final class LateWriteTest {
   private static final String OLD = "timestamp() - 7200000";
   private static final String RETAIN =
       "CALL keystone.setRetention('T', 'ts', duration('%s'), {unit: 'milliseconds', dropLateEdges: %s})";
+  private static final String EXPIRE =
+      "CALL keystone.expireBefore('T', 'ts', timestamp() - 3600000, {dropLateEdges: %s})";
+  private static final String RULE =
+      "CALL keystone.retentions() YIELD dropLateEdges RETURN dropLateEdges";
+  private static final String ADD = "CREATE ()-[:T {ts: %s}]->()";
 
   private final CalmCluster cluster = new CalmCluster(4);
 
@@ -30,9 +38,8 @@ final class LateWriteTest {
     cluster.run(0, "CREATE (:A {id: 1})-[:T {ts: timestamp(), n: 1}]->(:A {id: 2})");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  static List<String> routes() {
+    return List.of(
         "CREATE ()-[:T {ts: %s}]->()",
         "MATCH (a:A {id: 1}) MERGE (a)-[:T {ts: %s}]->(a)",
         "MATCH (a:A {id: 1}) MERGE (a)-[e:T]->(a) ON CREATE SET e.ts = %s",
@@ -41,8 +48,11 @@ final class LateWriteTest {
         "MATCH ()-[e:T]->() SET e += {ts: %s} SET e.n = 2",
         "FOREACH (i IN [1] | CREATE ()-[:T {ts: %s}]->())",
         "CREATE (a:A)-[:T {ts: %s}]->(a) SET a.id = 3",
-        "UNWIND [1] AS i CALL (i) { CREATE ()-[:T {ts: %s}]->() } IN TRANSACTIONS"
-      })
+        "UNWIND [1] AS i CALL (i) { CREATE ()-[:T {ts: %s}]->() } IN TRANSACTIONS");
+  }
+
+  @ParameterizedTest
+  @MethodSource("routes")
   void everyRouteIsRefusedUnlessLateEdgesMayBeDropped(String write) {
     cluster.run(0, RETAIN.formatted("PT1H", false));
     assertThatThrownBy(() -> cluster.run(1, write.formatted(OLD)))
@@ -53,6 +63,48 @@ final class LateWriteTest {
     assertThatThrownBy(() -> cluster.run(1, write.formatted("timestamp() / 1000")))
         .hasMessageContaining("looks like seconds");
     assertThat(lateEdges(write.formatted(OLD))).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("routes")
+  void soItIsUnderACutoffAlone(String write) {
+    cluster.run(0, EXPIRE.formatted(false));
+    assertThatThrownBy(() -> cluster.run(1, write.formatted(OLD)))
+        .hasMessageContaining("before the cutoff");
+
+    cluster.run(0, EXPIRE.formatted(true));
+    assertThatThrownBy(() -> cluster.run(1, write.formatted("timestamp() / 1000")))
+        .hasMessageContaining("looks like seconds");
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
+    assertThat(lateEdges(write.formatted(OLD))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetentionThatEndsLeavesItsRule(boolean dropsLate) {
+    cluster.run(0, EXPIRE.formatted(!dropsLate));
+    cluster.run(0, RETAIN.formatted("PT1H", dropsLate));
+    cluster.run(0, "CALL keystone.setRetention('T', 'ts', null)");
+    cluster.run(0, "CALL keystone.setTimeProperty('T', 'ts', 60)");
+    assertThat(cluster.run(1, RULE)).isEqualTo("[" + dropsLate + "]");
+    assertThat(cluster.outcome(1, Identity.ANONYMOUS, ADD.formatted(OLD)).isEmpty())
+        .isEqualTo(dropsLate);
+  }
+
+  @Test
+  void aCutoffFromBeforeTheUpgradeRefusesOnlyAnotherUnitUntilItIsRaised() {
+    CalmCluster old = CalmCluster.beforeUpgrade(4);
+    String expire = "CALL keystone.expireBefore('T', 'ts', timestamp() - 3600000)";
+    old.run(0, expire);
+    assertThatThrownBy(() -> old.run(1, ADD.formatted("timestamp() / 1000")))
+        .hasMessageContaining("looks like seconds");
+    old.run(1, ADD.formatted(OLD));
+
+    old.finalizeUpgrade();
+    assertThat(old.run(1, RULE)).isEqualTo("[true]");
+    old.run(0, expire);
+    assertThatThrownBy(() -> old.run(1, ADD.formatted(OLD)))
+        .hasMessageContaining("before the cutoff");
   }
 
   @Test
@@ -87,8 +139,8 @@ final class LateWriteTest {
   }
 
   @Test
-  void aCutoffAloneTakesThemAndCountsThemOverAllBatches() {
-    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 4)");
+  void thoseThatACutoffDropsAreCountedOverAllBatches() {
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 4, {dropLateEdges: true})");
     assertThat(
             lateEdges(
                 "UNWIND range(1, 5) AS ts CALL (ts) { CREATE ()-[:T {ts: ts}]->() } IN TRANSACTIONS OF 2 ROWS"))

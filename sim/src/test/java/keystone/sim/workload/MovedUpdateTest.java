@@ -38,7 +38,7 @@ final class MovedUpdateTest {
       UNWIND range(1, 8) AS i CREATE (:N {id: i, x: i, y: i, mail: 'm' + i, text: 'red', secret: i})
       MATCH (a:N) WHERE a.id < 6 MATCH (b:N {id: a.id + 1}) CREATE (a)-[:E {w: a.id}]->(b)
       MATCH (a:N {id: 1}), (b:N {id: 2}) UNWIND range(1, 60) AS i CREATE (a)-[:OLD {at: i}]->(b)
-      CALL keystone.expireBefore('OLD', 'at', 2)
+      CALL keystone.expireBefore('OLD', 'at', 2, {dropLateEdges: true})
       MATCH (n:N {id: 8}) SET n:Tag:Hidden
       MATCH (n:N {id: 8}) DELETE n
       CALL db.awaitIndexes()

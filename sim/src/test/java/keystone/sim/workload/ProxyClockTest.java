@@ -58,7 +58,7 @@ final class ProxyClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-48, -1, 1, 9_000})
+  @ValueSource(ints = {1, 9_000})
   void aRetentionGoesByTheClustersTime(int errorHours) {
     cluster.setClockError(0, Duration.ofHours(errorHours));
     addEdge(1_200);
@@ -69,9 +69,21 @@ final class ProxyClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-48, 9_000})
-  void andGoesOnOnceThatProxyHasGone(int errorHours) {
+  @ValueSource(ints = {-48, -1})
+  void aProxyThatIsBehindLeavesARetentionToTheOthers(int errorHours) {
     cluster.setClockError(0, Duration.ofHours(errorHours));
+    addEdge(1_200);
+    addEdge(0);
+    assertThatThrownBy(() -> cluster.run(0, RETAIN)).hasMessageContaining("this proxy's");
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[2]");
+    cluster.run(1, RETAIN);
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-50, 32_400_000})
+  void aRetentionGoesOnOnceItsProxyHasGone(int errorSeconds) {
+    cluster.setClockError(0, Duration.ofSeconds(errorSeconds));
     cluster.run(0, RETAIN);
     cluster.killProxy(0);
     addEdge(595);

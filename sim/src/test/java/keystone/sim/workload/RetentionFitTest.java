@@ -2,11 +2,9 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,6 +151,8 @@ final class RetentionFitTest {
     assertThatThrownBy(() -> retain("{units: 'milliseconds'}")).hasMessageContaining("no option");
     assertThatThrownBy(() -> retain("{dropLateEdges: 'yes'}")).hasMessageContaining("boolean");
     assertThatThrownBy(() -> retain("{unit: null}")).hasMessageContaining("The unit");
+    assertThatThrownBy(() -> expireBefore("1, {unit: 'seconds'}"))
+        .hasMessageContaining("no option");
   }
 
   @ParameterizedTest
@@ -199,7 +199,6 @@ final class RetentionFitTest {
 
   /** The same number is a time in seconds, in 2077 for the first and in 2969 for the second. */
   @ParameterizedTest
-  @Tag("known-issue")
   @CsvSource({"1970-02-09", "1971-01-01"})
   void aFirstCutoffInMillisecondsBefore1972ExpiresNoLaterSeconds(String day) {
     store("[1700000000]");
@@ -211,8 +210,53 @@ final class RetentionFitTest {
             "CALL keystone.expireBefore('T', 'ts', datetime('%sT00:00Z').epochMillis)"
                 .formatted(day));
 
-    assumeTrue(cluster.run(1, COUNT).equals("[1]"), "Known issue: an edge of 2023 has expired");
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
     assertThat(outcome).contains("unit");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [928195200]                | 1       | 31536000000
+          [1700000000, 253402300799] | 1       | 31536000000
+          [1700000000000]            | 1       | 31536000000000
+          [1700000000.5]             | 1600000000 | 3369600000
+          [1700000000]               | 1600000000 | 9999999999
+          """)
+  void norDoesAnyThatIsInTheFutureInTheStoredUnit(String times, String earlier, String cutoff) {
+    store(times);
+    expireBefore(earlier);
+    String before = cluster.run(1, LEFT);
+    assertThatThrownBy(() -> expireBefore(cutoff)).hasMessageContainingAll("future", "unit");
+    assertThat(cluster.run(1, LEFT)).isEqualTo(before);
+
+    expireBefore(cutoff + ", {allowOtherTimes: true}");
+    assertThat(cluster.run(1, LEFT)).doesNotContain("[0]");
+  }
+
+  @Test
+  void norOneWhoseEdgeIsWrittenBeforeItsCommit() {
+    OpenTransaction open =
+        OpenTransaction.after(cluster, "CALL keystone.expireBefore('T', 'ts', 31536000000)");
+    store("[1700000000]");
+    assertThat(open.commit()).contains("future");
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aCutoffMayPassThePresentIfTheStoredTimesHave() {
+    store("[1700000000, 2100000000]");
+    expireBefore("2000000000");
+    assertThat(cluster.run(1, LEFT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aNumberForThisVeryMomentExpiresEverything() {
+    store("[timestamp() - 5000]");
+    expireBefore("timestamp()");
+    assertThat(cluster.run(1, LEFT)).isEmpty();
   }
 
   @Test

@@ -57,13 +57,7 @@ final class SteppedClocksTest {
   @ValueSource(ints = {3, 72})
   void nodesThatArePutRightWithdrawTheirWordForFastMembers(int aheadHours) {
     cluster.run(0, "CREATE ()-[:T {ts: datetime() + duration('P9D')}]->()");
-    step(cluster.cluster.storage(), Duration.ofHours(aheadHours));
-    for (Machine member : cluster.cluster.membersFromLeader()) {
-      member.kill();
-      member.start();
-      member.setClockError(Duration.ofHours(aheadHours).toMillis());
-    }
-    cluster.simulation.runFor(Duration.ofSeconds(5));
+    putMembersAndNodesAhead(Duration.ofHours(aheadHours));
     step(cluster.cluster.storage(), Duration.ZERO);
 
     assertThatThrownBy(() ->
@@ -76,6 +70,20 @@ final class SteppedClocksTest {
     }
     cluster.simulation.runFor(Duration.ofSeconds(10));
     assertThat(cluster.run(1, COUNT)).isEqualTo(aheadHours > 24 ? "[3]" : "[2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 180, 4_320})
+  void membersAndNodesThatAreBothFastExpireNothingEarly(int aheadMinutes) {
+    cluster.run(
+        0, "UNWIND ['-PT59M', 'P9D'] AS d CREATE ()-[:T {ts: datetime() + duration(d)}]->()");
+    putMembersAndNodesAhead(Duration.ofMinutes(aheadMinutes));
+
+    for (String type : List.of("'T'", "'EMPTY'")) {
+      assertThatThrownBy(() -> cluster.run(0, RETAIN.replace("'T'", type)))
+          .hasMessageContainingAll("The cluster's time is", "this proxy's");
+    }
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[4]");
   }
 
   @Test
@@ -96,6 +104,16 @@ final class SteppedClocksTest {
     step(slow, Duration.ZERO);
     cluster.run(0, RETAIN);
     assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
+  }
+
+  private void putMembersAndNodesAhead(Duration error) {
+    step(cluster.cluster.storage(), error);
+    for (Machine member : cluster.cluster.membersFromLeader()) {
+      member.kill();
+      member.start();
+      member.setClockError(error.toMillis());
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(5));
   }
 
   private void step(List<Machine> machines, Duration error) {

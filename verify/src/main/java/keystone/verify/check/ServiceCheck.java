@@ -55,6 +55,7 @@ final class ServiceCheck {
   private final Verdict verdict;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Set<Integer> dropped = new HashSet<>();
+  private int highestCutoff;
   private boolean onlyPlanned;
   private boolean calm;
 
@@ -77,6 +78,8 @@ final class ServiceCheck {
     open.put(id, request);
     if (operation instanceof Operation.DropLot drop) {
       dropped.add(drop.lot());
+    } else if (operation instanceof Operation.Expire expire) {
+      highestCutoff = Math.max(highestCutoff, expire.before());
     }
   }
 
@@ -107,6 +110,9 @@ final class ServiceCheck {
     String code = error.split(":", 2)[0];
     boolean constrained =
         (code.equals(Badge.VIOLATED) && operation instanceof Badge.IssueBadge)
+            || (code.equals(Badge.VIOLATED)
+                && operation instanceof Operation.Lease lease
+                && lease.serial() < highestCutoff)
             || (code.equals(Badge.NOT_CREATED)
                 && operation instanceof Badge.ConstrainBadges change
                 && change.create());

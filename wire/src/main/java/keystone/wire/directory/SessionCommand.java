@@ -476,6 +476,7 @@ public sealed interface SessionCommand {
               in.readVarInt(),
               in.readOptional(from -> Retention.read(from, expiryFormat(kind))));
       case 61, 63, 65 -> new TimeCommand.Expire(Expiry.read(in, expiryFormat(kind)));
+      case 66 -> new TimeCommand.SetLateEdges(in.readVarInt(), in.readVarInt(), in.readBoolean());
       default -> throw new FormatException("unknown session command: " + kind);
     };
   }

@@ -35,6 +35,17 @@ public sealed interface TimeCommand extends SessionCommand.OfCatalogPart {
     }
   }
 
+  /** Says whether a type with no running retention refuses late edges. From the third level. */
+  record SetLateEdges(int type, int property, boolean refused) implements TimeCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(66);
+      out.writeVarInt(type);
+      out.writeVarInt(property);
+      out.writeBoolean(refused);
+    }
+  }
+
   /** Raises a type's cutoffs to at least these. */
   record Expire(Expiry expiry) implements TimeCommand {
     @Override
