@@ -107,6 +107,11 @@ final class RebuildCommand implements Callable<Integer> {
     for (VertexId vertex : plan.bareVertices()) {
       out.printf("  %s %s%n", catalog.labels().name(vertex.label()), ElementIds.of(vertex));
     }
+    if (plan.rescaledEdges() + plan.expiredEdges() > 0) {
+      out.printf(
+          "A cutoff has been set since. %d edges get their times in its unit. %d more come back with a time before it, and only a restore to that time has them.%n",
+          plan.rescaledEdges(), plan.expiredEdges());
+    }
     if (!catalog.uniques().isEmpty()) {
       out.printf(
           "Constraints are built again, and one that no longer holds is dropped. Afterwards look for %s.%n",

@@ -46,7 +46,7 @@ import keystone.wire.history.HistoryState;
 import keystone.wire.history.RebuiltCopy;
 
 /**
- * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q6). It runs in
+ * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q8). It runs in
  * an operator's process, and changes nothing that users see until its last step, so it can be run
  * again after any failure. Its methods block the calling fiber, and throw {@link
  * KeystoneException}.
@@ -65,13 +65,17 @@ public final class Rebuild {
    * @param point the last that the archive has of the partitions
    * @param mendedEdges how many later changes of edges the other partitions have supplied
    * @param bareVertices those that such edges need, and whose properties are lost
+   * @param rescaledEdges those whose times it has put in the unit of a later cutoff
+   * @param expiredEdges those that it cannot save from a first cutoff, or one in a new unit
    */
   public record Plan(
       RestorePoint point,
       ClusterImage image,
       Map<Integer, Manifest> manifests,
       long mendedEdges,
-      List<VertexId> bareVertices) {
+      List<VertexId> bareVertices,
+      long rescaledEdges,
+      long expiredEdges) {
     /** Those that must be confirmed (B7) before it is applied. */
     public List<String> objectNames() {
       return manifests.values().stream()
@@ -132,6 +136,8 @@ public final class Rebuild {
             this::newPrefix);
     StoredRows stored = new StoredRows(blobs, loop);
     new RekeyedLabels(point.catalog(), image.catalog()).empty(partitions, archived, stored);
+    RescaledTimes times = new RescaledTimes(point.catalog(), image.catalog());
+    times.rescale(partitions, archived, stored);
     EdgeMending mending = new EdgeMending(partitions, stored);
     KeyMending keys =
         new KeyMending(
@@ -154,7 +160,15 @@ public final class Rebuild {
                 now.state().checkpoints().stream().anyMatch(each -> each.version() == version));
     manifests.replaceAll((id, manifest) ->
         withHistory(id, manifest, checkpoints, point.version(), partitions.spillsOf(id)));
-    return Optional.of(new Plan(point, image, manifests, mending.mended(), mending.bareVertices()));
+    return Optional.of(
+        new Plan(
+            point,
+            image,
+            manifests,
+            mending.mended(),
+            mending.bareVertices(),
+            times.rescaledEdges(),
+            times.expiredEdges()));
   }
 
   /** Opens the partitions. The plan's objects must have been confirmed (B7). */
