@@ -424,7 +424,7 @@ final class ChangeFeedTest {
     run("CALL keystone.expireBefore('E', 'at', 1)");
     from = one("CALL db.cdc.current()");
     OpenTransaction renewal = OpenTransaction.after(cluster, "MATCH ()-[e:E]->() SET e.at = 9");
-    run("CALL keystone.expireBefore('E', 'at', 5)");
+    run("CALL keystone.expireBefore('E', 'at', 5, {dropLateEdges: true})");
     cluster.simulation.runFor(Duration.ofSeconds(3));
     assertThat(renewal.commit()).isEqualTo("ok");
     OpenTransaction.after(
