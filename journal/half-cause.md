@@ -11,3 +11,65 @@ The shape is half of that test: 48 storage machines, 24 proxies and 3 members of
 1. Does release 0.3.1 show the slowness in this shape, and in which stages of a request?
 2. Which of these causes it: elections, index builds, proofs of the bucket, benching or moves? Each is turned off in turn, in one cluster.
 3. Where does the time of the leader's loop and of a node's core loop go?
+
+## The runs
+
+Release 0.3.1 ran with a private patch that times each request's stages, and has switches. The seed was 70117, with `--least-busy`. Loading 11.3 billion edges (367 GB)
+took 146 s. The cluster was held for 23 minutes, and cost 156 core-hours. No request was refused, and no answer was wrong in 8.4 million.
+
+**The hosts were crowded.** They withheld 0.8 of the 4 cores on average, and 2.3 on the worst. The floor's p99 at 19,200 a second, for the median sender, was 78 ms before
+and 108 ms after. So 50 ms could not hold, and did not. Each row is one run.
+
+| Offered | Seconds | Clients' p99, ms: traversals, writes | Inside the proxies | Index build, s |
+|---|---|---|---|---|
+| 9,600 | 60 | 150, 277 | 134, 267 | 124 |
+| 19,200 | 90 | 2,818, 3,015 | 318, 664 | Not ended after 154 |
+| 19,200, switches in turn | 285 | 565, 758 | See below | 219, with pauses |
+
+The second row's p99 is a backlog of 15 s that began in second 7, outside the proxies' timers. It was probably in the generators: their 2,048 connections each
+carry 33,600 requests a second only while the mean latency is under 183 ms. So a slow leader turns into seconds at the client.
+
+Each setting had two turns of 20 s, whose first 5 s are left out. All but the first also forbid elections for lateness. The leader's time is wall time, so it includes what the host withheld.
+
+| Off | Proxies' p99: traversals, writes | A tick's p50, p99 | Leader's ms/s in heartbeats | Heartbeats and updates, MB/s | Entries a second |
+|---|---|---|---|---|---|
+| Nothing | 362, 693 | 31, 267 | 388 | 6.5, 14.9 | 88 |
+| Elections | 318, 512 | 28, 206 | 399 | 8.2, 14.4 | 105 |
+| Moves | 292, 512 | 30, 235 | 420 | 7.2, 12.4 | 100 |
+| Index builds | 267, 450 | 23, 181 | 396 | 7.1, 13.0 | 138 |
+| Proofs of the bucket | 181, 332 | 20, 103 | 355 | 0.4, 1.6 | 170 |
+| Benching, with later hedges | 181, 347 | 12, 58 | 104 | 5.0, 9.0 | 327 |
+| All of these | 166, 378 | 14, 91 | 46 | 0.3, 1.0 | 259 |
+
+## The answers
+
+1. **Yes, and it is the directory's leader.** From 9,600 to 19,200 a second, the wait for a version grew from 5% of slow traversals' time to 30%, and the commit from 28% of
+   slow writes' to 49%. A warm read's p99 only grew from 42 to 57 ms. Tiers and collections explain under 3%.
+2. **Benching and proofs fill the leader's one loop, and each alone is enough to show.** Turning off either halves the p99. The guess that it was the proofs was half right.
+   Elections are a symptom: there were two under load, none of them in the worst run.
+   - *Complaints.* For each complaint about a late node, `SlowNodes.duties` walks all 16,384 placements. That was 30% of the leader's loop. Crowded hosts bring many complaints,
+     and a late leader brings more.
+   - *Benchings.* There were about two a second. With them came 770 more `Change` commands a second, one for each partition, which every member, node and proxy then applies.
+   - *Proofs.* The lists of newest objects are 94% of the heartbeats' bytes and 89% of the updates', 20 MB/s through one tunnel. Index builds ask for 900 barriers a second.
+3. The profiles, each of 22 s at 19,200 a second:
+
+   | Thread | Busy | Work that grows with the cluster |
+   |---|---|---|
+   | Leader's loop | 0.59 cores | `SlowNodes.duties` 30%, `NodeStandings.zonesOut` 7%, the newest objects 7%, encoding routing for each proxy 3%, `ClusterClock.check` 2%. It stood still for over 5 ms twelve times a second, for 20 ms on average |
+   | Balancer | 0.22 | Every plan counts all partitions and builds `PeerGraph` again, and takes 110 ms. It proposed 280 `Retarget`s a second, and 155 with `churn`'s moves off |
+   | Node's core loop | 0.28 | The tick 20%: `NewestObjects.review` 6%, `Jobs.tick` 6%, `Primaries.tick` 2%. `review` again for barriers, 3%. A tick took 8 ms at the median and 47 at p99, and its stalls were 8 to 10% of slow traversals' time |
+   | Proxy's loops | 0.67 | `HealthMonitor.review` 15%, which finds a median over all peers for each peer. `Routing.at` 6%, which walks all partitions at each change |
+
+With everything off, the p99 was still 1.5 to 2.1 times the floor, and 55% of slow traversals' time was trips. That is the gap which [the wide shape](wide-with-faults.md) has too.
+
+An index over 625 million accounts took 124 s at half the rate. At the full rate it did not end within the 120 s that are allowed.
+
+## What follows
+
+| Cause | Cure |
+|---|---|
+| Walks of all placements on the leader | Keep each node's duties and each zone's standing as placements change |
+| A command for each partition when a node is benched | One command for the node |
+| Lists of newest objects in every heartbeat and update | Send what has changed |
+| A proof for each partition's index job | One proof for a node's batch of jobs |
+| Ticks and routing that walk all partitions | Work on the partitions that have changed |
