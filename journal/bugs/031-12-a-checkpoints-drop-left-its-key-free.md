@@ -23,4 +23,4 @@ committed, and which calls only after a drop, takes a checkpoint before it meets
 
 **Tests.** Three new cases of `KeyedCommandTest`, which failed before the fix. The broken rules are W9m and W9n.
 
-**Not checked.** No real process ran a keyed drop.
+**Not checked.** On real processes only a drop and its repeat were run, over HTTP, and no crash.

@@ -8,7 +8,7 @@ And a `MERGE` that matches writes nothing, so the lock on the vertex, which hold
 
 **Fix.** Rule W30: a repeat is told "already applied" only once the first call could have returned. `IdempotencyKey.requireUnused` alone decides that,
 at the attempt's snapshot. If it is too early, the repeat lets go of its attempt and looks again. If its timeout passes first, it gets the code for
-an unknown outcome, with a message that says what is going on. On real processes the repeat now took 6.0 s, and then no edge showed.
+an unknown outcome, with a message that says what is going on. On real processes the repeat now took 6.0 s, and then no edge showed. Over HTTP it waited too.
 
 | How a repeat finds its delete | Judgement |
 |---|---|
