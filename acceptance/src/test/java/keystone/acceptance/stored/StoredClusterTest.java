@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
+import keystone.acceptance.monitor.Patience;
+import keystone.model.io.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +31,14 @@ final class StoredClusterTest {
 
       assertThatThrownBy(() -> graph.writeSample(rounds))
           .hasMessageContaining("already been applied");
-      graph.writeSample(rounds + 1);
+      if (version.isAtLeast(StoredFiles.VERSION_5)) {
+        StoredHistory history = new StoredHistory(graph);
+        String cursor = history.cursor();
+        graph.writeSample(rounds + 1);
+        history.assertFeedHasSample(cursor, rounds + 1);
+      } else {
+        graph.writeSample(rounds + 1);
+      }
       assertThat(
               cluster.run("backup", "--to", cluster.folder().resolve("backups")).succeeded().err())
           .doesNotContain("damaged", "Passing over");
@@ -37,17 +47,71 @@ final class StoredClusterTest {
 
   @ParameterizedTest
   @EnumSource
-  void itIsStillWholeAfterAKill(StoredFiles version) throws InterruptedException {
+  void itIsStillWholeAtTheNewestLevelAndAfterAKill(StoredFiles version)
+      throws InterruptedException {
     try (TestCluster cluster = TestCluster.reopen(version::unpack)) {
       int rounds = StoredFiles.ROUNDS_IN_SEGMENTS + 1;
       try (StoredGraph graph = new StoredGraph(cluster, version)) {
         graph.assertWhole(rounds);
       }
+      finalizeUpgrade(cluster);
       cluster.kill(_ -> true);
       cluster.run("up").succeeded();
       try (StoredGraph graph = new StoredGraph(cluster, version)) {
         graph.assertWhole(rounds);
       }
+    }
+  }
+
+  /** Release 0.3.1 has run the fourth archive, and backed it up, but has not finalized it. */
+  @Test
+  void soIsOneWhoseUpgradeWasNeverFinalized() throws InterruptedException {
+    Path archive = Keystone.HOME.resolve("acceptance/unfinalized-cluster-5.tar.gz");
+    int rounds = StoredFiles.ROUNDS_IN_SEGMENTS + 1;
+    try (TestCluster cluster =
+            TestCluster.reopen((folder, port) -> StoredFiles.unpack(archive, folder, port));
+        StoredGraph graph = new StoredGraph(cluster, StoredFiles.VERSION_4)) {
+      assertThat(cluster.run("status").out()).contains("Format level " + (Level.NEWEST - 1));
+      graph.assertRepaired();
+      graph.assertWhole(rounds);
+      finalizeUpgrade(cluster);
+      graph.writeSample(rounds + 1);
+      cluster.run("restore", "--check", "--from", cluster.folder().resolve("backups")).succeeded();
+    }
+  }
+
+  /** The sessions of the stored processes stand in the way until they have expired. */
+  private static void finalizeUpgrade(TestCluster cluster) throws InterruptedException {
+    Patience.await(() -> cluster.run("admin finalize").exitCode() == 0);
+  }
+
+  /** Only its blob service runs, since its nodes would drop history that old. */
+  @Test
+  void itsBucketAloneRestoresItsLastWrite(@TempDir Path stored)
+      throws IOException, InterruptedException {
+    StoredFiles version = StoredFiles.VERSION_5;
+    version.unpack(stored, 0);
+    int port = TestCluster.freePort();
+    ProcessBuilder command =
+        new ProcessBuilder(
+                Keystone.HOME.resolve("keystone").toString(),
+                "blob",
+                "--dir=" + stored.resolve("blob-0"),
+                "--listen=127.0.0.1:" + port)
+            .redirectErrorStream(true)
+            .redirectOutput(stored.resolve("log").toFile());
+    command.environment().put("KEYSTONE_NO_BUILD", "1");
+    Process bucket = command.start();
+    try (TestCluster cluster = TestCluster.start(StoredFiles.PARTITIONS);
+        StoredGraph graph = new StoredGraph(cluster, version)) {
+      String source = "--source-endpoint=http://127.0.0.1:" + port;
+      cluster
+          .run("restore", source, "--check", "--to-checkpoint", StoredHistory.CHECKPOINT)
+          .succeeded();
+      cluster.run("restore", source, "--to-time", "latest").succeeded();
+      graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
+    } finally {
+      bucket.destroyForcibly().waitFor();
     }
   }
 

@@ -16,7 +16,6 @@ import java.util.stream.LongStream;
 import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteWriter;
-import keystone.model.io.Level;
 import keystone.runtime.Loop;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.IndexCommand;
@@ -188,8 +187,7 @@ final class Outbox {
     for (Submitted submitted : commands) {
       if (submitted.upload == null
           && submitted.bytes
-              > (submitted.wasSent ? Upload.FIRST_PIECE_BYTES : Upload.ONCE_WHOLE_BYTES)
-          && loop.level().has(Level.SECOND)) {
+              > (submitted.wasSent ? Upload.FIRST_PIECE_BYTES : Upload.ONCE_WHOLE_BYTES)) {
         submitted.upload = new Upload(submitted.command, loop.level().number());
       }
       if (submitted.upload != null && !submitted.upload.isDone()) {

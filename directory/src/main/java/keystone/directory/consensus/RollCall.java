@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
-import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.Message;
@@ -113,7 +112,7 @@ public final class RollCall implements Receiver {
               in.readSignedVarLong(),
               in.readEnum(Departure.Intent.values()),
               Levels.read(in),
-              in.has(Level.SECOND) ? in.readVarLong() : 0));
+              in.readVarLong()));
     }
 
     @Override
@@ -133,9 +132,7 @@ public final class RollCall implements Receiver {
       out.writeSignedVarLong(report.clockSeconds);
       out.writeEnum(report.intent);
       report.levels.write(out);
-      if (out.has(Level.SECOND)) {
-        out.writeVarLong(report.patienceNanos);
-      }
+      out.writeVarLong(report.patienceNanos);
     }
   }
 

@@ -10,7 +10,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.TimeProperty;
-import keystone.model.io.Level;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.SettingGuard;
 import keystone.proxy.locks.Fences;
@@ -70,9 +69,7 @@ final class ClosedTypes implements AutoCloseable {
         throw new StaleSnapshot(
             ErrorCode.CONFLICT, "The type was reopened while its times were judged");
       }
-      if (administration.loop().level().has(Level.SECOND)) {
-        changes.add(new SessionCommand.RequireFence(fence.session()));
-      }
+      changes.add(new SessionCommand.RequireFence(fence.session()));
       changes.add(openingOf(fence));
     }
     changes.addAll(judged);

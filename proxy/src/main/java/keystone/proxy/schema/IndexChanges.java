@@ -68,8 +68,7 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
               draft.base(),
               draft.base().index(id) == null
                   ? List.of(new IndexCommand.DropIndex(drop.name()))
-                  : IndexCommand.DropIndex.only(
-                      id, drop.name(), administration.loop().level().number()),
+                  : IndexCommand.DropIndex.only(id, drop.name()),
               "ran " + drop));
     } else if (!drop.ifExists()) {
       throw new KeystoneException(

@@ -10,7 +10,6 @@ import keystone.directory.client.FailedJobs;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
-import keystone.model.catalog.Index;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
@@ -26,8 +25,6 @@ import keystone.query.graph.EntryCensus;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
-import keystone.wire.directory.IndexCommand;
-import keystone.wire.directory.Listing;
 import keystone.wire.directory.UniqueCommand;
 import keystone.wire.directory.UniqueCommand.MarkSlices.Step;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Mends what a write may have left out when it passed a fence, as releases up to 0.3.0 let it
- * (U11). It sends only commands that those know, so it works before the upgrade is finalized.
+ * (U11).
  */
 public final class InheritedSchema {
   private static final Logger LOG = LoggerFactory.getLogger(InheritedSchema.class);
@@ -51,7 +48,6 @@ public final class InheritedSchema {
   private final Administration administration;
   private final BatchSize batchSize = new BatchSize(MOST_ENTRIES);
   private final Map<Integer, Long> nextCheckNanos = new HashMap<>();
-  private boolean hasRenewedListings;
 
   public InheritedSchema(Administration administration) {
     this.administration = administration;
@@ -62,28 +58,12 @@ public final class InheritedSchema {
     if (administration.knownVersion() == 0) {
       return;
     }
-    if (!hasRenewedListings && !isFinalized()) {
-      renewListings();
-    }
     for (Unique listed : administration.latestCatalog().uniques()) {
       Unique unique = administration.latestCatalog().unique(listed.id());
       if (unique != null && isDue(unique) && (isOwn(unique) || tryToTake(unique))) {
         check(unique);
       }
     }
-  }
-
-  /** Filters and locators are only in memory, but pass from process to process in an upgrade. */
-  private void renewListings() {
-    for (Index index : administration.latestCatalog().indexes()) {
-      if (index.common() != null) {
-        administration.submit(new IndexCommand.ListOutliers(Listing.unlisted(index.id())));
-      }
-      if (index.selective()) {
-        administration.submit(new IndexCommand.ListValues(Listing.unlisted(index.id())));
-      }
-    }
-    hasRenewedListings = true;
   }
 
   private boolean isDue(Unique unique) {

@@ -3,7 +3,6 @@ package keystone.sim.workload;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -12,10 +11,6 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
-import keystone.sim.cluster.SimCluster;
-import keystone.wire.directory.IndexCommand;
-import keystone.wire.directory.Listing;
-import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -91,20 +86,6 @@ final class InheritedSchemaTest {
     assertThat(cluster.run(0, "MATCH (p:Person {mail: 1}) RETURN p.id")).isEqualTo("[1]");
     cluster.runUntil(() -> !mail().needsCheck());
     assertThat(cluster.run(0, CHECK)).isEqualTo("[9, 9, 0, 0]");
-  }
-
-  @Test
-  void aProxyThatStartsDuringTheUpgradeHasAllFiltersAndLocatorsMadeAgain() {
-    cluster.run(0, "CREATE INDEX flags FOR (p:Person) ON (p.flag)");
-    cluster.run(0, "CALL db.awaitIndexes()");
-    cluster.setCommonValue("flags", false);
-    cluster.simulation.runFor(Duration.ofSeconds(3));
-    cluster.cluster.proxies().getLast().restartAs(SimCluster.NEW_BUILD);
-    Listing all = Listing.unlisted(cluster.catalog().indexes().getFirst().id());
-    List<SessionCommand> renewals =
-        List.of(new IndexCommand.ListOutliers(all), new IndexCommand.ListValues(all));
-    cluster.runUntil(
-        () -> requireNonNull(cluster.latestTick).work().commands().containsAll(renewals));
   }
 
   private Unique mail() {

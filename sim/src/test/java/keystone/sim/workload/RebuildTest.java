@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -29,11 +28,9 @@ import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
-import keystone.model.change.KeyUse;
 import keystone.model.change.UsedKeys;
 import keystone.node.history.Rebuild;
 import keystone.proxy.core.ProxyLoop;
-import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
@@ -325,24 +322,6 @@ final class RebuildTest extends RebuildFixture {
   }
 
   @Test
-  @Tag("known-issue")
-  void aWriteOfAProxyThatLogsNoWitnessKeepsItsKey() {
-    isLost = (_, message) -> message instanceof ShardOrder;
-    IntStream.range(100, 140).forEach(this::createWithoutWitness);
-    IntConsumer repeat =
-        id -> runOnce(id, "MATCH (a:A {id: %d}) SET a.repeated = true".formatted(id));
-    String repeated = "MATCH (a:A) RETURN count(a.repeated)";
-    IntStream.range(100, 140).forEach(repeat);
-    assertThat(run(repeated)).containsExactly(0L);
-    loseDisks(victims);
-    isLost = (_, _) -> false;
-    rebuild();
-    IntStream.range(100, 140).forEach(repeat);
-
-    assumeTrue(run(repeated).equals(List.of(0L)), "Known issue: nothing that is left names a key");
-  }
-
-  @Test
   void anEdgeThatOutlivesTheLossOfEachEndKeepsItsKey() {
     IntConsumer link =
         key ->
@@ -366,24 +345,6 @@ final class RebuildTest extends RebuildFixture {
   }
 
   /** As release 0.3.0 commits under a key. */
-  private void createWithoutWitness(int id) {
-    Statements proxy = proxies.getFirst();
-    IdempotencyKey key = requireNonNull(IdempotencyKey.of("", Map.of("idempotencyKey", "k" + id)));
-    simulation.await(
-        Fiber.submit(
-            proxy.process(),
-            () -> {
-              try (Administration administration = ((ProxyLoop) proxy.database()).administer()) {
-                return administration.transact(graph -> {
-                  graph.writes().putVertex(VertexId.of(LABEL, id), PropertyMap.EMPTY);
-                  key.markUsed(graph, KeyUse.at(proxy.process().epochMillis()));
-                  return true;
-                });
-              }
-            }),
-        LIMIT);
-  }
-
   private void addOnce(int key) {
     runOnce(key, "MATCH (a:A) SET a.sum = coalesce(a.sum, 0) + 1");
   }

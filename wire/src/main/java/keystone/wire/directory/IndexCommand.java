@@ -5,7 +5,6 @@ import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.IndexType;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.model.io.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A change of an index, or of what proxies know of its values. */
@@ -49,11 +48,9 @@ public sealed interface IndexCommand extends SessionCommand.OfCatalogPart {
 
   /** Removes an index. The result's value is its id, or 0 if there was none of that name. */
   record DropIndex(String name) implements IndexCommand {
-    /** The changes that drop an index, and where the level allows it no namesake in its place. */
-    public static List<SessionCommand> only(int id, String name, int level) {
-      return Level.SECOND.isIn(level)
-          ? List.of(new RequireIndex(id), new DropIndex(name))
-          : List.of(new DropIndex(name));
+    /** The changes that drop an index, and no namesake in its place. */
+    public static List<SessionCommand> only(int id, String name) {
+      return List.of(new RequireIndex(id), new DropIndex(name));
     }
 
     @Override

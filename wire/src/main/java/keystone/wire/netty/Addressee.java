@@ -1,8 +1,6 @@
 package keystone.wire.netty;
 
 import keystone.model.io.ByteWriter;
-import keystone.model.io.Level;
-import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.Message;
 
@@ -12,11 +10,6 @@ import keystone.wire.Message;
  */
 record Addressee(Address address) implements Message {
   static final int TAG = 0;
-
-  /** A build from before this message passes over a frame of a level that it does not know. */
-  static int levelFor(Levels supported) {
-    return Math.max(Level.SECOND.number(), supported.oldest());
-  }
 
   @Override
   public int tag() {

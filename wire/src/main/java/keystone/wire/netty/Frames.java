@@ -52,7 +52,7 @@ final class Frames {
 
   static ByteBuf addressee(Address dialled, Levels supported) {
     ByteWriter out = new ByteWriter();
-    write(out, Addressee.levelFor(supported), new Addressee(dialled));
+    write(out, supported.oldest(), new Addressee(dialled));
     return Unpooled.wrappedBuffer(out.buffer());
   }
 

@@ -56,13 +56,12 @@ final class GreetingTest {
   }
 
   @Test
-  void theAddresseeIsBeyondRelease030AndRaisesNoLevel() {
+  void theAddresseeRaisesNoLevel() {
     greet(OWN - 1, OWN);
     frames.append(Frames.addressee(Address.loopback(1), active.supported()));
 
     assertThat(frames.next()).isNull();
     assertThat(level.forSending()).isEqualTo(OWN - 1);
-    assertThat(Addressee.levelFor(active.supported())).isGreaterThan(Level.FIRST.number());
   }
 
   private void greet(int oldest, int newest) {
