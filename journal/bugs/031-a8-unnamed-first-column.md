@@ -18,7 +18,8 @@ a line that is no row, as the header of a joined file is.
 
 **Cost.** A filtered frame (0, 2, 5), and frames that were joined without their headers, now need `--type 1=ignore`. The message says so.
 
-**Tests.** `RowNumbersTest`. Nine of its ten cases failed before.
+**Tests.** `RowNumbersTest`. Nine of its ten cases failed before. A table as pandas writes it was also saved in 55 other ways. None was misread. Row numbers
+that are spelt `0.0` or `0E+00`, or that stand in another column, are refused with their line and column.
 
 **Not checked, or left.** Chunks are parsed side by side, so a jump that falls exactly between two is not seen. Nor is a later file's first
 number, so a later file with ids that count by ones passes. An unnamed Parquet index that rises evenly is still left out, as the manual says.

@@ -11,6 +11,7 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
+import keystone.node.replica.NodeSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 final class InheritedSchemaTest {
   private static final String CHECK = "CALL keystone.checkConstraint('mail')";
 
-  private final CalmCluster cluster = CalmCluster.beforeUpgrade(4);
+  private final CalmCluster cluster = CalmCluster.ofFirstLevel(4, NodeSettings.tiny());
 
   @BeforeEach
   void load() {
