@@ -41,6 +41,7 @@ Every flag and environment variable of the four roles was read. No other lets on
 About 15 bytes in a heartbeat and 10 in its answer. Before `admin finalize` history cannot be shortened, and purges still go by each node's flag.
 
 `ClusterSettingsTest` and `SettingsTest`. In every run of the simulator, nodes now restart with flags for no history, at both levels. The broken rules
-K15a and K15b are the old behaviour, after and before `admin finalize`.
+K15a to K15d are the old behaviour. On real processes, a cluster of 0.3.1 with `--history 3d --erase-within 90d` was stopped, and started with this build and
+`--history 0s --erase-within 10m`. It kept its checkpoints, and `admin finalize` gave it 3d and 90d. The first version of the working back gave 2 s less than 90d, since lives are logged in whole seconds.
 
-**Not checked.** The Helm chart, whose `storage.flags` reach the same flags. A node that still runs 0.3.1 deletes by its own flags, which no build can prevent.
+**Not checked.** A rolling upgrade on real processes. The Helm chart, whose `storage.flags` reach the same flags. A node that still runs 0.3.1 deletes by its own flags, which no build can prevent.

@@ -1,10 +1,10 @@
 package keystone.directory.leader;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.ErrorCode;
@@ -83,12 +83,12 @@ final class SettingsKeeper {
     if (settings == null) {
       return SettingsStatus.NONE;
     }
-    Map<SettingsChoice, List<String>> names = new LinkedHashMap<>();
+    Map<SettingsChoice, Set<String>> names = new LinkedHashMap<>();
     for (NodeInfo node : state.image().nodes()) {
       SettingsOffer offer = offerOf(node);
       if (offer != null && node.alive()) {
         names
-            .computeIfAbsent(offer.flags().differingFrom(settings), _ -> new ArrayList<>())
+            .computeIfAbsent(offer.flags().differingFrom(settings), _ -> new TreeSet<>())
             .add(node.name());
       }
     }

@@ -33,8 +33,8 @@ public record SettingsChoice(@Nullable Duration eraseWithin, @Nullable Duration 
 
   /** Tells an operator that these flags have no effect, and what to do about it. */
   public String describeAsIgnored() {
-    return "%s is ignored, since the cluster has its own settings. Remove that, or run 'keystone admin settings %s'"
-        .formatted(this, this);
+    return "%s is ignored, since the cluster has its own settings. Only 'keystone admin settings' changes them"
+        .formatted(this);
   }
 
   /** As on a command line. */
