@@ -1,5 +1,7 @@
 package keystone.bulk.backup;
 
+import static java.time.temporal.ChronoUnit.SECONDS;
+
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
 import keystone.proxy.system.Administration;
 import keystone.store.history.HistoryLayout;
+import keystone.store.history.InheritedHistory;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
 import keystone.store.history.StoredHistory;
@@ -30,6 +33,7 @@ import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.directory.OwnerRecord;
 import keystone.wire.history.HistoryCommand;
+import keystone.wire.settings.ClusterSettings;
 
 /**
  * Loads a point of a bucket's history into a new cluster, by a {@link Replay} and an {@link
@@ -42,6 +46,7 @@ public final class HistoryRestore implements AutoCloseable {
   private final Progress progress;
   private final RestoreLoops loops = new RestoreLoops();
   private final SoundPoints points;
+  private boolean mayDelayErasure;
 
   /** Stops another cluster from changing the bucket, and returns once it has (B5). */
   public interface Takeover {
@@ -113,6 +118,11 @@ public final class HistoryRestore implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Lets {@link #inPlace} keep earlier clusters' history past the deadline for erasure. */
+  public void allowLateErasure() {
+    mayDelayErasure = true;
+  }
+
   /**
    * Takes the objects over where they lie, and stops every cluster that could delete one.
    *
@@ -137,6 +147,9 @@ public final class HistoryRestore implements AutoCloseable {
     if (new EarlierRun(session, source, first.layout().clusterId(), progress)
         .finish(first.version(), inheritAll)) {
       return first;
+    }
+    if (!mayDelayErasure) {
+      requireTimelyErasure(session, first.layout().clusterId(), own, now);
     }
     Adoption adoption = begin(session, source, first, now, ignoreItsTime);
     // The takeover cannot be undone.
@@ -226,6 +239,30 @@ public final class HistoryRestore implements AutoCloseable {
                 .map(taken ->
                     "the cluster %016x has taken the bucket back meanwhile. Running this command again takes it once more."
                         .formatted(taken.getKey())));
+  }
+
+  /** All that the target inherits stays for a checkpoint's life from now (K9). */
+  private void requireTimelyErasure(ClusterSession session, long from, long own, Instant now) {
+    ClusterSettings settings = settingsOf(session);
+    Instant end = now.plus(settings.maxKeep());
+    onFiber(() -> InheritedHistory.erasureDeadline(new StoredHistory(source), from, own, settings))
+        .filter(end::isAfter)
+        .ifPresent(deadline -> {
+          throw new BulkException(
+              "the bucket still has the history from before an earlier restore in place. Data that was deleted then may be due for erasure by %s, and this restore would keep it until %s. Nothing has been changed. Add --delay-erasure, and run 'keystone admin erase' once you need no other time."
+                  .formatted(deadline.truncatedTo(SECONDS), end.truncatedTo(SECONDS)));
+        });
+  }
+
+  private static ClusterSettings settingsOf(ClusterSession session) {
+    return session
+        .call(cluster ->
+            HistoryClient.repeat(
+                session.history()::look,
+                now -> now.state().settings() != null || now.state().maxKeepSeconds() > 0,
+                cluster::catalog))
+        .state()
+        .settingsGiven(ClusterSettings.leastFor(0, 0));
   }
 
   private static void inherit(ClusterSession session, List<Long> clusters) {

@@ -50,6 +50,15 @@ final class HistoryFlags {
       description = "With --in-place, do not read a backup through first.")
   private boolean unchecked;
 
+  // Lets a restore in place follow another at any time; there is nothing to measure. Off because
+  // deleted data may then outlast --erase-within. Use it when the restore matters more, and erase
+  // afterwards. See journal/bugs/031-25-repeated-restores.md.
+  @Option(
+      names = "--delay-erasure",
+      description =
+          "With --in-place, go ahead even if an earlier such restore's history then outlasts --erase-within.")
+  private boolean delaysErasure;
+
   @Option(
       names = "--source-endpoint",
       paramLabel = "URL",
@@ -108,8 +117,9 @@ final class HistoryFlags {
       throw new BadFlags("give one of --from, --to-time and --to-checkpoint");
     }
     boolean elsewhere = endpoints != null || bucket != null || region != null;
-    if (unchecked && !inPlace) {
-      throw new BadFlags("--unchecked goes only with --in-place");
+    if ((unchecked || delaysErasure) && !inPlace) {
+      throw new BadFlags(
+          (unchecked ? "--unchecked" : "--delay-erasure") + " goes only with --in-place");
     }
     if (namesBackup && (inPlace || elsewhere || cluster != null)) {
       throw new BadFlags("--in-place and the --source flags do not go with --from");
@@ -125,6 +135,10 @@ final class HistoryFlags {
 
   boolean inPlace() {
     return inPlace;
+  }
+
+  boolean delaysErasure() {
+    return delaysErasure;
   }
 
   boolean unchecked() {

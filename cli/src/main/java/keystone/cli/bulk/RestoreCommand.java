@@ -103,6 +103,9 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private RestorePoint load(HistoryRestore restore, BlobStore source, BlobStore target) {
+    if (history.delaysErasure()) {
+      restore.allowLateErasure();
+    }
     try (ClusterSession session = new ClusterSession(cluster.directory())) {
       return history.inPlace()
           ? restore.inPlace(

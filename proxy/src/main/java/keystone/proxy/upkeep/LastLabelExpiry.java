@@ -2,7 +2,6 @@ package keystone.proxy.upkeep;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.List;
 import keystone.directory.client.HistoryErasure;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -13,6 +12,7 @@ import keystone.proxy.system.Administration;
 import keystone.query.graph.EntryTable;
 import keystone.runtime.Fiber;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryState;
 
 /**
  * Says when deleted vertices' last labels may go: once every checkpoint has their records (K13).
@@ -66,23 +66,35 @@ public final class LastLabelExpiry {
   private boolean tryToExpire() {
     return own.readPinned(today -> {
       // Asked after that version was taken, so a checkpoint that it lacks is a later one.
-      List<Checkpoint> listed = own.history().listed();
-      if (listed.isEmpty()) {
-        return expire(today, today);
-      }
-      Checkpoint earliest = listed.getFirst();
-      try {
-        return earliest.isReady()
-            && own.readCheckpoint(
-                earliest.name(),
-                then -> then.version() == earliest.version() && expire(today, then));
-      } catch (KeystoneException e) {
-        if (own.history().listed().contains(earliest)) {
-          throw e;
+      HistoryState history = own.history();
+      for (Checkpoint checkpoint : history.listed()) {
+        try {
+          if (!checkpoint.isReady()) {
+            return false;
+          }
+          if (!precedesRestore(checkpoint, history)) {
+            return own.readCheckpoint(
+                checkpoint.name(),
+                then -> then.version() == checkpoint.version() && expire(today, then));
+          }
+        } catch (KeystoneException e) {
+          if (own.history().listed().contains(checkpoint)) {
+            throw e;
+          }
+          return false;
         }
-        return false;
       }
+      return expire(today, today);
     });
+  }
+
+  /**
+   * One from before a restore in place lacks the records that came with the graph, and needs none.
+   * They have had their wait in the earlier cluster.
+   */
+  private boolean precedesRestore(Checkpoint checkpoint, HistoryState history) {
+    return checkpoint.version() < history.inheritance().version()
+        && own.readCheckpoint(checkpoint.name(), then -> !then.catalog().hasNames());
   }
 
   private boolean expire(Administration.Pinned today, Administration.Pinned earliest) {
