@@ -17,12 +17,14 @@ import keystone.bulk.cluster.CommandLease;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
 import keystone.proxy.system.Administration;
 import keystone.store.history.HistoryLayout;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
+import keystone.wire.directory.SessionCommand;
 
 /**
  * Gives a new cluster a whole graph, as an import of ready-made segments (C2). The cluster is
@@ -165,7 +167,16 @@ final class Adoption {
     mark(blobs, historyOf(layout).restoreEnded(version));
     afterAttach.run();
     session.run(cluster -> cluster.reopen(everything));
-    marks.remove(graph.version);
+    end(session, marks, graph.version);
+  }
+
+  /** Lets clients in (A15). Until the mark has gone, another run can do that again. */
+  static void end(ClusterSession session, RestoreMarks marks, long version) {
+    Catalog.Fence fence = RestoreFence.FENCE;
+    session.run(cluster ->
+        cluster.change(
+            new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types())));
+    marks.remove(version);
   }
 
   /** Returns a fence around the whole schema. */

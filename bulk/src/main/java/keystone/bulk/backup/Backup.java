@@ -14,6 +14,7 @@ import keystone.bulk.backup.BackupFile.Copy;
 import keystone.bulk.backup.BackupFile.Source;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
+import keystone.model.catalog.RestoreFence;
 import keystone.proxy.system.Administration;
 import keystone.runtime.FolderLock;
 import keystone.wire.directory.Mark;
@@ -50,7 +51,13 @@ public final class Backup {
         new Cluster() {
           @Override
           public BackupFile pinned(BiFunction<PinnedGraph, Mark, BackupFile> work) {
-            return PinnedGraph.read(session, progress, graph -> work.apply(graph, session.mark()));
+            return PinnedGraph.read(
+                session,
+                progress,
+                graph -> {
+                  RestoreFence.requireLifted(graph.catalog());
+                  return work.apply(graph, session.mark());
+                });
           }
 
           @Override

@@ -21,7 +21,9 @@ import keystone.bulk.backup.BackupFile.Source;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
 import keystone.model.VertexHash;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.io.Level;
+import keystone.proxy.system.Administration;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Notice;
@@ -104,6 +106,7 @@ public final class BucketBackup {
   public static BucketBackup of(
       ClusterSession session, BlobStore own, BlobStore target, Progress progress) {
     CommandLease.require(session, own);
+    RestoreFence.requireLifted(session.call(Administration::catalog));
     BucketLayout layout = session.bucketLayout();
     return new BucketBackup(
         new Source(layout.clusterId(), layout.ownerEpoch()),

@@ -12,8 +12,14 @@ import keystone.bulk.cluster.CommandLease;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.io.Level;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.proxy.system.Administration;
+import keystone.query.graph.Read;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.Replay;
@@ -65,7 +71,7 @@ record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress
     if (session.call(_ -> new StoredHistory(blobs).restoredAt(history.clusterId())).orElse(0)
         == 0) {
       List<Manifest> manifests = manifests();
-      OptionalLong attachedAt = Replay.attachedAt(history.clusterId(), manifests);
+      OptionalLong attachedAt = attachedAt(history.clusterId(), manifests);
       if (attachedAt.isEmpty()) {
         requireEmpty(manifests);
         readyForAnotherRun();
@@ -79,9 +85,37 @@ record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress
           "an earlier run has loaded the cluster with the graph of another time. Restore into a new one.");
     }
     afterAttach.run();
-    marks.remove(versions.getFirst());
-    progress.note("An earlier run had loaded the graph. Whatever has been written since is kept.");
+    Adoption.end(session, marks, versions.getFirst());
+    progress.note("An earlier run had loaded the graph.");
     return loaded;
+  }
+
+  /**
+   * Merges soon leave no segment with a restore's name. But nothing else gives a closed cluster a
+   * vertex, and a later version than the attach's will do.
+   */
+  private OptionalLong attachedAt(long cluster, List<Manifest> manifests) {
+    OptionalLong named = Replay.attachedAt(cluster, manifests);
+    return named.isEmpty() && session.call(EarlierRun::isClosedWithVertex)
+        ? manifests.stream().mapToLong(Manifest::version).max()
+        : named;
+  }
+
+  private static boolean isClosedWithVertex(Administration cluster) {
+    ReadSpec any =
+        new ReadSpec.Scan(
+            ReadSpec.ANY_LABEL,
+            List.of(),
+            new Limit(1, Limit.ANY_ORDER, false),
+            Projection.VERTICES);
+    return cluster.readPinned(pinned -> {
+      if (!RestoreFence.standsIn(pinned.catalog())) {
+        return false;
+      }
+      try (Read read = pinned.reader().open(any, ReadInput.NONE)) {
+        return read.next() != null;
+      }
+    });
   }
 
   /** The locks that came with the schema would keep a fence out. They come again with it. */

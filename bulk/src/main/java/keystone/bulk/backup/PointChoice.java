@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import keystone.bulk.BulkException;
+import keystone.model.catalog.RestoreFence;
 import keystone.store.history.RestorePoint;
 import keystone.store.history.StoredHistory;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
                 (checkpoint == null ? history.at(each, time) : history.named(each, checkpoint))
                     .stream())
             .filter(point -> point.catalog().hasNames())
+            .filter(point ->
+                !RestoreFence.standsIn(point.catalog())
+                    || !isUnfinished(history, point.layout().clusterId()))
             .filter(point ->
                 point.version() >= history.restoredAt(point.layout().clusterId()).orElse(0))
             .sorted(Comparator.comparingLong(RestorePoint::timeMillis))

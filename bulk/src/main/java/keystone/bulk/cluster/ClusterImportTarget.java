@@ -21,6 +21,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Limit;
@@ -55,6 +56,7 @@ public class ClusterImportTarget implements ImportTarget {
   private volatile Catalog.@Nullable Fence enlistment;
 
   public ClusterImportTarget(ClusterSession session) {
+    RestoreFence.requireLifted(session.call(Administration::catalog));
     this.session = session;
     this.partitionCount = session.call(Administration::partitionCount);
     this.layout = session.bucketLayout();

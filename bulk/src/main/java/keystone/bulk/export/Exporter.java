@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.RestoreFence;
 import keystone.proxy.system.Administration;
 import keystone.runtime.Fiber;
 
@@ -66,6 +67,7 @@ public final class Exporter {
   }
 
   private Written attempt(Format format, Catalog catalog, Administration.Reader reader) {
+    RestoreFence.requireLifted(catalog);
     Fiber.await(CompletableFuture.runAsync(folder::clear, threads));
     if (format == Format.CSV) {
       Catalog escaped = NameEscapes.escaped(catalog);

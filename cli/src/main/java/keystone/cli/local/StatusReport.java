@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import keystone.model.catalog.RestoreFence;
 import keystone.monitor.NodeProbes;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.LevelSupport;
@@ -58,6 +59,7 @@ record StatusReport(
       LevelSupport formatLevel,
       @Nullable Settings settings,
       @Nullable String maintainedZone,
+      boolean restoring,
       List<Node> nodes) {}
 
   /** The cluster's settings, and the sentences that tell of nodes' flags that differ. */
@@ -112,9 +114,12 @@ record StatusReport(
         cluster);
   }
 
-  /** What the nodes find wrong with their bucket, a line for each. */
+  /** An unfinished restore, and what the nodes find wrong with their bucket, a line for each. */
   static List<String> troubles(@Nullable Cluster cluster) {
     List<String> lines = new ArrayList<>();
+    if (cluster != null && cluster.restoring) {
+      lines.add(RestoreFence.REASON + ".");
+    }
     for (Node node : cluster == null ? List.<Node>of() : cluster.nodes) {
       if (node.detail != null) {
         node.detail.bucket().trouble().ifPresent(why -> lines.add(node.name + ": " + why + "."));
@@ -162,6 +167,7 @@ record StatusReport(
         status.levels(),
         Settings.of(status.settings()),
         status.maintainedZone().orElse(null),
+        RestoreFence.standsIn(status.image().catalog()),
         status.image().nodes().stream()
             .map(node -> node(node, status, details.get(node.id())))
             .sorted(Comparator.comparing(Node::name))

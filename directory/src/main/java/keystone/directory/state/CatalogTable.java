@@ -10,6 +10,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.wire.directory.IndexCommand;
@@ -176,7 +177,12 @@ final class CatalogTable {
             .orElse(0);
     // First, or the edit would spare the backup's constraints their check (U11).
     lastInheritedId = Math.max(lastInheritedId, lastId);
-    edit(editor -> editor.adopt(session, backup));
+    edit(editor -> {
+      editor.adopt(session, backup);
+      if (has(Level.THIRD) && !RestoreFence.standsIn(catalog)) {
+        editor.close(RestoreFence.FENCE);
+      }
+    });
     lastIndexId = lastId;
     lastInheritedId = lastId;
   }

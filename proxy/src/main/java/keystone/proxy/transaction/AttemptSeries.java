@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
 import keystone.model.change.KeyUse;
 import keystone.model.io.Level;
@@ -35,6 +37,7 @@ import keystone.proxy.retry.NoRoom;
 import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import org.jspecify.annotations.Nullable;
@@ -419,6 +422,7 @@ final class AttemptSeries {
     }
 
     Administration.requireFormed(snapshot);
+    requireRestored(snapshot.catalog(), speculation != null);
     meter.start();
     client.reviewRights();
     if (retries != null && retries.expectsLongRun()) {
@@ -433,6 +437,14 @@ final class AttemptSeries {
     }
     history.replay(fresh);
     return fresh;
+  }
+
+  /** A restore that still has its own fence is about to end, so the statement waits for it. */
+  private static void requireRestored(Catalog catalog, boolean mayBeOutdated) {
+    if (RestoreFence.standsIn(catalog) && (mayBeOutdated || catalog.isClosed(Catalog.UNLABELLED))) {
+      throw new StaleSnapshot(ErrorCode.UNAVAILABLE, RestoreFence.REASON);
+    }
+    RestoreFence.requireLifted(catalog);
   }
 
   private @Nullable Speculation speculation() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -17,9 +18,11 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.lease.Markers;
 import keystone.bulk.backup.PointChoice;
+import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.model.VertexId;
 import keystone.model.access.AccessPolicy;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Unique;
 import keystone.store.history.Description;
@@ -28,9 +31,11 @@ import keystone.store.history.StoredHistory;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.OwnerRecord;
 import keystone.wire.storage.BucketResidue;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,24 +101,79 @@ final class RestoreTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"CREATE (:Person {name: 'Stray'})", "CREATE INDEX FOR (p:Person) ON (p.name)"})
-  void butNotOnceThatClusterHasBeenChanged(String change) {
-    dieBefore("history/heirs/.*");
-    target.until(() -> target.catalog().fences().isEmpty());
-    target.run(change);
+  void butNotOnceAClusterOfTheSecondLevelHasBeenChanged(String change) {
+    MemoryBlobStore older = new MemoryBlobStore(Runnable::run);
+    Site first = Site.ofLastRelease(estate, 3, older);
+    first.run("CREATE (:Person {name: 'Ada'})");
+    Site next = Site.ofLastRelease(estate, 4, older);
+    awaitArchive();
+    PointChoice point = new PointChoice(Instant.MAX, null, first.id());
+    assertThatThrownBy(
+            () -> next.restoreInPlace(Interruptions.fatalAt(older, "history/heirs/.*"), point))
+        .hasMessage("killed");
+    next.until(() -> next.catalog().fences().isEmpty());
+    next.run(change);
 
-    assertThatThrownBy(() -> target.restoreInPlace(bucket, latest))
+    assertThatThrownBy(() -> next.restoreInPlace(older, point))
         .hasMessageContaining("Restore into a new one");
-    assertThat(target.history().inheritance().clusters()).isEmpty();
+    assertThat(next.history().inheritance().clusters()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"history/heirs/.*", "history/restores/.*/[1-9][0-9]*"})
+  void aClusterIsUsedForNothingUntilItsRestoreHasEnded(String death, @TempDir Path folder) {
+    dieBefore(death);
+    target.until(() -> !target.catalog().isClosed(Catalog.UNLABELLED));
+
+    List<ThrowingCallable> uses =
+        List.of(
+            () -> target.run(NAMES),
+            () -> target.run("CREATE (:Person {name: 'Stray'})"),
+            () -> target.run("CREATE INDEX FOR (p:Person) ON (p.name)"),
+            () -> target.backUp(new MemoryBlobStore(Runnable::run), "monday", 1, 1),
+            () -> target.backUp(folder.resolve("backups")),
+            () -> target.export(folder.resolve("export")),
+            () -> target.command(ClusterImportTarget::new));
+    uses.forEach(use -> assertThatThrownBy(use).hasMessageContaining("restore has not finished"));
+
+    target.restoreInPlace(bucket, latest);
+    assertThat(target.run(NAMES)).containsExactly("Ada");
+  }
+
+  @Test
+  void aRunThatDiedAfterItsAttachIsFinishedThoughItsSegmentsHaveBeenRewritten() {
+    BlobStore fatal = fatalAt("history/restores/.*/[1-9][0-9]*");
+    loseSourceDuringABuild();
+    assertThatThrownBy(() -> target.restoreByCopy(bucket, fatal, latest)).hasMessage("killed");
+    // The build adds segments, and the erasure merges the restored ones with them.
+    target.until(() -> target.catalog().uniques().stream().allMatch(Unique::isReady));
+    assertThat(target.erase()).isEqualTo(BucketResidue.NONE);
+    assertThat(target.objectsInUse())
+        .isNotEmpty()
+        .noneMatch(name -> BucketLayout.isImported(name) || BucketLayout.isStaged(name));
+
+    target.restoreByCopy(bucket, latest);
+
+    assertThat(target.run(NAMES)).hasSize(201);
+  }
+
+  @Test
+  void theHistoryOfAClusterThatNeverGotItsGraphIsNotRestored() {
+    dieBefore("history/heirs/.*");
+    awaitArchive();
+    target.lose();
+    Site next = new Site(estate, 3, bucket);
+
+    assertThatThrownBy(
+            () -> next.restoreByCopy(bucket, new PointChoice(Instant.MAX, null, target.id())))
+        .hasMessageContaining("holds no graph");
+    next.restoreInPlace(bucket, new PointChoice(Instant.MAX, null, null));
+    assertThat(next.run(NAMES)).containsExactly("Ada");
   }
 
   @Test
   void alsoIfAConstraintWasBeingBuilt() {
-    source.run("UNWIND range(1, 200) AS n CREATE (:Person {name: 'p' + n})");
-    source.start("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.name IS UNIQUE");
-    source.until(() -> !source.catalog().uniques().isEmpty());
-    source.killProxy();
-    awaitArchive();
-    source.lose();
+    loseSourceDuringABuild();
     dieBefore("history/heirs/.*");
     target.until(() -> target.catalog().uniques().stream().allMatch(Unique::isReady));
 
@@ -399,6 +459,15 @@ final class RestoreTest {
     assertThat(markers.judge(ofSource).join().permitsWrites()).isFalse();
   }
 
+  private void loseSourceDuringABuild() {
+    source.run("UNWIND range(1, 200) AS n CREATE (:Person {name: 'p' + n})");
+    source.start("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.name IS UNIQUE");
+    source.until(() -> !source.catalog().uniques().isEmpty());
+    source.killProxy();
+    awaitArchive();
+    source.lose();
+  }
+
   private List<String> uploadsOfTarget() {
     return bucket.names().stream()
         .filter(name -> BucketLayout.isOfGraph(name) && BucketLayout.isOfCluster(name, target.id()))
@@ -414,23 +483,11 @@ final class RestoreTest {
   }
 
   private BlobStore fatalAt(String upload) {
-    return before(
-        upload,
-        () -> {
-          throw new IllegalStateException("killed");
-        });
+    return Interruptions.fatalAt(bucket, upload);
   }
 
   private BlobStore before(String upload, Runnable event) {
-    return new ForwardingBlobStore(bucket) {
-      @Override
-      public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
-        if (name.matches(upload)) {
-          event.run();
-        }
-        return super.put(name, content, priority);
-      }
-    };
+    return Interruptions.before(bucket, upload, event);
   }
 
   private void awaitArchive() {

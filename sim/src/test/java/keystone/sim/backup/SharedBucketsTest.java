@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import keystone.blob.BlobInfo;
+import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Urgency;
 import keystone.bulk.BulkException;
@@ -212,6 +213,12 @@ final class SharedBucketsTest {
                 buckets.indexOf(bucket),
                 site.id()));
     if (!inPlace) {
+      // Every second one, so that the seed's draws are left to the steps.
+      if (story.size() % 2 == 0) {
+        BlobStore fatal = Interruptions.fatalAt(site.bucket, "history/restores/.*/[1-9][0-9]*");
+        assertThatThrownBy(() -> site.restoreByCopy(bucket, fatal, choice)).hasMessage("killed");
+        assertThatThrownBy(() -> site.run(NAMES)).hasMessageContaining("restore has not finished");
+      }
       site.restoreByCopy(bucket, choice);
     } else if (!takesOver(site, source, choice)) {
       site.lose();

@@ -2,6 +2,9 @@ package keystone.sim.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,12 +19,14 @@ import java.util.function.Predicate;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.bulk.Progress;
+import keystone.bulk.backup.Backup;
 import keystone.bulk.backup.BucketBackup;
 import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PinnedGraph;
 import keystone.bulk.backup.PointChoice;
 import keystone.bulk.cluster.BucketTakeover;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.bulk.export.Exporter;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
 import keystone.model.catalog.Catalog;
@@ -37,6 +42,7 @@ import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
+import keystone.sim.fault.Fault;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.store.StoreSettings;
@@ -72,13 +78,22 @@ final class Site {
   }
 
   Site(Estate estate, long seed, MemoryBlobStore bucket, HistorySettings history) {
+    this(estate, seed, bucket, history, List.of());
+  }
+
+  private Site(
+      Estate estate,
+      long seed,
+      MemoryBlobStore bucket,
+      HistorySettings history,
+      List<Fault> faults) {
     this.estate = estate;
     this.bucket = bucket;
     simulation = estate.newSimulation(seed);
     cluster =
         new SimCluster(
             simulation,
-            new Scenario(3, 0, PARTITIONS, 1, false, List.of()),
+            new Scenario(3, 0, PARTITIONS, 1, false, faults),
             SETTINGS.with(history),
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
@@ -87,6 +102,11 @@ final class Site {
     directory = new HistoryClient(watcher, watcher, cluster.directoryAddresses(), () -> 0);
     cluster.machines().forEach(Machine::start);
     until(this::isWhole);
+  }
+
+  /** One whose upgrade never begins. */
+  static Site ofLastRelease(Estate estate, long seed, MemoryBlobStore bucket) {
+    return new Site(estate, seed, bucket, SETTINGS.history(), List.of(Fault.UPGRADE));
   }
 
   long id() {
@@ -158,6 +178,28 @@ final class Site {
     return command(session ->
         BucketBackup.of(session, bucket, target, Progress.SILENT)
             .run(name, new BucketBackup.Share(0, workers), keep));
+  }
+
+  void backUp(Path folder) {
+    withFiles(session -> Backup.run(session, bucket, folder, 1, now(session), Progress.SILENT));
+  }
+
+  void export(Path folder) {
+    withFiles(session -> Exporter.run(session, folder, Exporter.Format.CSV, 1, Progress.SILENT));
+  }
+
+  private interface FileWork {
+    Object run(ClusterSession session) throws IOException;
+  }
+
+  private void withFiles(FileWork work) {
+    command(session -> {
+      try {
+        return work.run(session);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
   }
 
   void restoreByCopy(BlobStore source, PointChoice choice) {

@@ -11,6 +11,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
@@ -153,6 +154,7 @@ final class UncheckedEntriesTest {
     assertThat(cluster.await(taken).value()).isOne();
     cluster.administer(administration -> {
       administration.reopen(fence);
+      administration.reopen(RestoreFence.FENCE);
       return true;
     });
   }
