@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.time.Instant;
 import keystone.blob.MemoryBlobStore;
+import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PointChoice;
 import keystone.node.replica.HistorySettings;
 import keystone.proxy.records.NeedlessEndings;
@@ -45,7 +46,7 @@ final class RepeatedRestoresTest {
   }
 
   @Test
-  void aFirstRestoreIsNeverRefused() {
+  void aFirstRestoreIsNeverRefusedAndAnOperatorMayInsistOnAnother() {
     first.run("CREATE (:Person {name: 'Ada'})");
     first.run("CALL keystone.checkpoint('early')");
     first.lose();
@@ -56,6 +57,9 @@ final class RepeatedRestoresTest {
     Site third = new Site(estate, 3, bucket, HISTORY);
     assertThatThrownBy(() -> third.restoreInPlace(bucket, latestOf(first)))
         .hasMessageContaining("--delay-erasure");
+    third.restoreInPlace(bucket, latestOf(first), HistoryRestore::allowLateErasure);
+
+    assertThat(third.run("MATCH (p:Person) RETURN p.name")).containsExactly("Ada");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.blob.BlobStore;
@@ -213,16 +214,22 @@ final class Site {
 
   /** Takes the cluster's bucket, as the command sees it. */
   void restoreInPlace(BlobStore view, PointChoice choice) {
+    restoreInPlace(view, choice, _ -> {});
+  }
+
+  void restoreInPlace(BlobStore view, PointChoice choice, Consumer<HistoryRestore> flags) {
     restore(
         view,
         choice,
-        (restore, session) ->
-            restore.inPlace(
-                session,
-                other -> takeover(session, other).forHeir(session.ownerRecord()),
-                false,
-                now(session),
-                false));
+        (restore, session) -> {
+          flags.accept(restore);
+          return restore.inPlace(
+              session,
+              other -> takeover(session, other).forHeir(session.ownerRecord()),
+              false,
+              now(session),
+              false);
+        });
   }
 
   /** The part of {@link #takeBucket} that is done in the bucket. */
