@@ -3,7 +3,6 @@ package keystone.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.Map;
 import keystone.model.KeystoneException;
 import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.api.Tag;
@@ -13,11 +12,6 @@ import org.junit.jupiter.api.Test;
 @Tag("known-issue")
 final class OpenDifferencesTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
-
-  @Test
-  void aParameterOfTheWrongTypeIsASyntaxError() {
-    check("RETURN toUpper($one)", "SYNTAX", "TYPE");
-  }
 
   /** An even path to an odd vertex of the grid would have to go out to the loop and come back. */
   @Test
@@ -40,7 +34,7 @@ final class OpenDifferencesTest {
 
   private String outcomeOf(String statement) {
     try {
-      return database.run(statement, Map.of("one", 1L)).rows().toString();
+      return database.run(statement).rows().toString();
     } catch (KeystoneException e) {
       return e.code().name();
     }

@@ -180,6 +180,7 @@ final class ExpressionChecker {
       case Case choice -> choice(choice);
       case FunctionCall(var function, var arguments) -> {
         List<Typed> checked = arguments(function.signature(), arguments);
+        LiteralArguments.check(function, arguments, positions);
         if (function == ScalarFunction.RANGE
             && checked.stream().anyMatch(argument -> argument.type().within(StaticType.FLOAT))) {
           throw positions.error(
@@ -262,6 +263,7 @@ final class ExpressionChecker {
       throw positions.invalid(aggregate, "Can't use random numbers inside an aggregating function");
     }
     List<Typed> checked = checker.expressions(rows).arguments(signature, aggregate.arguments());
+    LiteralArguments.check(aggregate, positions);
     return new Typed(
         new Aggregate(aggregate.function(), aggregate.distinct(), expressions(checked)),
         switch (aggregate.function()) {
