@@ -32,6 +32,7 @@ class DifferentialTest {
   private static final int SEQUENCES_PER_EXCUSE = 30;
 
   private static final int STORIES_PER_SEED = 30;
+  private static final int SCOPES_PER_SEED = 150;
   private static final int MERGES_PER_SEED = 100;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
@@ -125,6 +126,23 @@ class DifferentialTest {
       }
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
       assertThat(verdicts.of(Verdict.OTHER_RUNTIME)).isEmpty();
+    }
+  }
+
+  @Test
+  void reusedNamesAgreeWithNeo4j() throws IOException {
+    try (Servers servers = Servers.start()) {
+      RandomScopes.SETUP.forEach(servers::onBoth);
+      for (long seed = first; seed < first + seeds; seed++) {
+        Dice dice = new Dice(seed);
+        for (int i = 0; i < SCOPES_PER_SEED; i++) {
+          String text = RandomScopes.generate(dice).text();
+          Servers.Reply ours = servers.tryOnKeystone(text, Map.of(), "MATCH (v) RETURN v");
+          verdicts.agree("seed " + seed, ours.differenceFromKeystone("disable=all " + text));
+          verdicts.agree("seed " + seed, ours.differenceFromNeo4j(text));
+        }
+      }
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
   }
 
