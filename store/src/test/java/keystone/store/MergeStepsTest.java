@@ -1,7 +1,7 @@
 package keystone.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +23,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.store.job.ExpiredRows;
 import keystone.store.job.JobKind;
+import keystone.store.job.JobPlan;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.HashRange;
 import keystone.store.manifest.Manifest;
@@ -35,7 +36,7 @@ import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.VertexKey;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
-import org.junit.jupiter.api.Tag;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -134,7 +135,6 @@ final class MergeStepsTest {
 
   /** Earlier releases wrote a merge or an import as one segment, however large. */
   @Test
-  @Tag("known-issue")
   void anIndexIsBuiltOverALargeSegmentInSteps() {
     load(3_000);
     Index index = new Index(1, "times", true, 0, List.of(TIME), 100);
@@ -144,18 +144,34 @@ final class MergeStepsTest {
         .as("a build that waits for no other kind of job")
         .isNotNull();
 
-    long mostBytes = 0;
-    for (int jobs = 0; test.store.wantsMerge(test.partition, test.catalog); jobs++) {
-      assertThat(jobs).isLessThan(100);
+    int jobs = 0;
+    for (JobPlan plan; (plan = planOf(JobKind.INDEX)) != null; restart()) {
+      assertThat(++jobs).isLessThan(100);
       readBytes = 0;
-      test.install(test.startMerge());
-      mostBytes = Math.max(mostBytes, readBytes);
+      test.install(
+          test.store.start(plan, test.partition, "build-" + jobs + "-", () -> test.catalog));
+      assertThat(readBytes).isLessThan(MOST_READ_BYTES + SLACK_BYTES);
     }
 
     assertThat(test.partition.manifest().segments()).noneMatch(ref -> ref.indexFiles().isEmpty());
-    assumeTrue(
-        mostBytes < MOST_READ_BYTES + SLACK_BYTES,
-        "Known issue: one job read " + mostBytes + " bytes");
+    assertThat(rows(Age.ANY)).isEqualTo(EDGES + 3_000);
+  }
+
+  @Test
+  void aBuildAndALargeMergeNeverTakeTheSameStep() {
+    load(3_000);
+    Index index = new Index(1, "times", true, 0, List.of(TIME), 100);
+    test.catalog = TestStore.catalogWith(List.of(), List.of(index));
+    test.install(test.startMerge());
+    JobPlan build = requireNonNull(planOf(JobKind.INDEX));
+    JobPlan merge = requireNonNull(planOf(JobKind.LARGE_MERGE));
+
+    assertThat(planOf(JobKind.LARGE_MERGE, build)).isNull();
+    assertThat(planOf(JobKind.INDEX, merge)).isNull();
+  }
+
+  private @Nullable JobPlan planOf(JobKind kind, JobPlan... running) {
+    return test.store.plan(kind, test.partition, test.catalog, List.of(running));
   }
 
   private SegmentRef load(int vertexCount) {

@@ -16,6 +16,7 @@ public enum JobKind {
   LARGE_MERGE("a merge"),
   /** Notes the times in segments, and rewrites nothing. */
   SURVEY("a survey of the times"),
+  /** Writes index files. It cuts up a segment that is too large for one job, as a large merge. */
   INDEX("an index build");
 
   /** Those that work on segments alone. One that comes earlier has the first choice of them. */
@@ -27,9 +28,9 @@ public enum JobKind {
     this.phrase = phrase;
   }
 
-  /** Whether its work may be cut into several jobs. */
+  /** Whether what it rewrites may be cut into several jobs. */
   public boolean takesSteps() {
-    return this == PURGE || this == LARGE_MERGE;
+    return this == PURGE || this == LARGE_MERGE || this == INDEX;
   }
 
   /** What an operator is told that such a job is. */

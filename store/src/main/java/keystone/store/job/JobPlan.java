@@ -16,6 +16,11 @@ public record JobPlan(JobKind kind, List<Layer> inputs, @Nullable MergePlan merg
     return kind == JobKind.LARGE_MERGE && merge != null && merge.progress() == null;
   }
 
+  /** A manifest has room for the progress of only one such merge. */
+  boolean isStepOfLargeMerge() {
+    return merge != null && kind.takesSteps() && kind != JobKind.PURGE;
+  }
+
   public long inputBytes() {
     return inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
   }

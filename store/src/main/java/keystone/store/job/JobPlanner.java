@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import keystone.model.catalog.Catalog;
+import keystone.store.manifest.Span;
 import keystone.store.partition.DeadRows;
 import keystone.store.partition.Layer;
 import keystone.store.partition.Partition;
@@ -23,9 +24,13 @@ public final class JobPlanner {
 
   private final long leastSegmentBytes;
 
+  /** No merge in steps writes a segment as large as this. */
+  private final long oversizeBytes;
+
   public JobPlanner(MergePolicy policy, PurgeSchedule purges, JobMemory memory, long jobBytes) {
     largeBytes = jobBytes / 3;
     leastSegmentBytes = jobBytes / 32;
+    oversizeBytes = 2 * jobBytes;
     this.policy = policy;
     this.purges = purges;
     this.memory = memory;
@@ -44,9 +49,14 @@ public final class JobPlanner {
                 || running.stream().anyMatch(job -> job.replaces(layer));
     List<Layer> all = partition.view().layers();
     List<Run> mergeable = Run.of(partition.mergeableLayers());
+    if (kind == JobKind.LARGE_MERGE && running.stream().anyMatch(JobPlan::isStepOfLargeMerge)) {
+      return null;
+    }
     // It needs all its inputs. A flush that has claimed one of them is void.
     MergePlan begun =
-        kind.takesSteps() ? MergePlan.unfinished(Run.of(all), kind == JobKind.PURGE) : null;
+        kind.takesSteps() && kind != JobKind.INDEX
+            ? MergePlan.unfinished(Run.of(all), kind == JobKind.PURGE)
+            : null;
     if (begun != null) {
       return new JobPlan(kind, begun.layers(), begun);
     }
@@ -71,9 +81,40 @@ public final class JobPlanner {
         yield replacing(kind, plan);
       }
       case SURVEY -> amending(kind, all, SurveyJob.isDue(catalog).and(isTaken.negate()));
-      // A build does not wait for a merge, which may take minutes.
-      case INDEX -> amending(kind, all, layer -> IndexJob.isDue(layer.ref(), catalog));
+      case INDEX -> build(all, mergeable, isTaken, running, catalog);
     };
+  }
+
+  /**
+   * An index file is of a whole segment, so an oversize one is rewritten in steps, whose outputs
+   * have their files (F7). A build waits for no other merge, which may take minutes, and so takes
+   * such a segment whole if one is in the way.
+   */
+  private @Nullable JobPlan build(
+      List<Layer> all,
+      List<Run> mergeable,
+      Predicate<Layer> isTaken,
+      Collection<JobPlan> running,
+      Catalog catalog) {
+    Predicate<Layer> isDue = layer -> IndexJob.isDue(layer.ref(), catalog);
+    Predicate<Layer> needsCut =
+        layer ->
+            layer.ref().sizeBytes() > oversizeBytes
+                && layer.ref().span().run() == Span.NO_RUN
+                && !SegmentIndexer.hasAllFiles(layer.ref(), catalog);
+    JobPlan step = running.stream().filter(JobPlan::isStepOfLargeMerge).findAny().orElse(null);
+    if (step != null) {
+      return amending(JobKind.INDEX, all, isDue.and(needsCut.and(step::replaces).negate()));
+    }
+    MergePlan cut = MergePlan.unfinished(Run.of(all), false);
+    for (int at = 0; cut == null && at < mergeable.size(); at++) {
+      if (mergeable.get(at).layers().stream().allMatch(needsCut.and(isTaken.negate()))) {
+        cut = MergePlan.ofOne(mergeable, at);
+      }
+    }
+    return cut != null && cut.layers().stream().anyMatch(needsCut)
+        ? new JobPlan(JobKind.INDEX, cut.layers(), cut)
+        : amending(JobKind.INDEX, all, isDue);
   }
 
   private static int above(Predicate<Layer> isTaken, List<Run> runs) {

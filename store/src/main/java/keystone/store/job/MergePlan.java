@@ -83,10 +83,15 @@ public record MergePlan(
     for (int at = first; at < runs.size(); at++) {
       Run run = runs.get(at);
       if (run.sizeBytes() < (run.layers().size() - 1) * leastBytes) {
-        return of(runs, at, at + 1, false, run.age());
+        return ofOne(runs, at);
       }
     }
     return null;
+  }
+
+  /** Rewrites one run in its place. */
+  static MergePlan ofOne(List<Run> runs, int at) {
+    return of(runs, at, at + 1, false, runs.get(at).age());
   }
 
   /** Null until its first job has ended. */
