@@ -13,7 +13,6 @@ import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.RestoreFence;
-import keystone.model.io.Level;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -120,10 +119,6 @@ record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress
 
   /** The locks that came with the schema would keep a fence out. They come again with it. */
   private void readyForAnotherRun() {
-    if (!Level.SECOND.isIn(session.level())) {
-      throw new BulkException(
-          "an earlier run left the cluster with the schema and no graph. Run 'keystone admin finalize', and then this command again.");
-    }
     session.run(cluster -> {
       for (CatalogLock lock : cluster.catalog().locks()) {
         if (lock.worker() == CatalogLock.NO_WORKER) {
