@@ -33,3 +33,13 @@ receiver's own range, and not by a constant. The gates that only running process
 `SkippedReleaseTest` crashes members at random during the rise, and mixes builds. `StoredClusterTest` opens and finalizes all five archives, and one
 that 0.3.1 ran at level 1. By hand, a member and `status` of this build were started against a running 0.3.1 cluster at level 1. Both printed the
 refusal, and the cluster went on once the old member was back. No process of 0.3.0 was run against this build.
+
+0.3.1's `verify --planned --upgrade-to` took a cluster to this build, back, forward again and to level 3, on four cores of a busy machine. It ran twice:
+
+| Flags beside `--faults=move` | Result |
+|---|---|
+| `--feed --catalog` | Every check of the data passed. `SEAMLESS` failed for 8 of 40,127 requests, and `AVAILABLE` for one |
+| None | All 27 checks passed, with no error in 50,397 requests |
+
+The first run's failures were a `CREATE CONSTRAINT` on edges that took 27 s or over 40 s, and writes that waited 20 s for another constraint's build.
+They came while every process ran 0.3.1, in the mixed state, and after the finalize. Why those builds were so slow was not traced.

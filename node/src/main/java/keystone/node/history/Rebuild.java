@@ -15,10 +15,7 @@ import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Unique;
 import keystone.model.io.ByteWriter;
-import keystone.model.io.Level;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.Store;
@@ -120,7 +117,6 @@ public final class Rebuild {
                 new KeystoneException(
                     ErrorCode.ARGUMENT,
                     "the bucket has no history that reaches to the loss. Restore a backup, or an earlier time"));
-    requireRoomForConstraints(point.catalog());
     List<Manifest> replayed =
         Replay.run(
             point, blobs, List.of(loop), settings, now.lost()::contains, this::newPrefix, _ -> {});
@@ -188,28 +184,12 @@ public final class Rebuild {
     }
     HistoryCommand reinstate =
         new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques(), plan.point.version());
-    HistoryState reinstated = log(reinstate);
+    var _ = log(reinstate);
     var _ = look();
     if (!copies.stream()
         .allMatch(taken -> image.placement(taken.partition()).inSync().contains(taken.copy()))) {
       throw changed();
     }
-    if (!plan.image.has(Level.SECOND)) {
-      dropSpoilt(reinstated, plan.point.version(), passed);
-    }
-  }
-
-  /**
-   * At the first level, the directory leaves this to the command (Q5). The state may be from long
-   * after the rebuild, so a ready checkpoint goes only if it is known to be from before.
-   *
-   * @param passed a version just before the rebuild's last step
-   */
-  private void dropSpoilt(HistoryState state, long replayed, long passed) {
-    state.listed().stream()
-        .takeWhile(each -> each.version() <= passed || !each.isScheduled())
-        .filter(each -> each.version() > replayed && (each.version() <= passed || !each.isReady()))
-        .forEach(each -> log(new HistoryCommand.Drop(each.version(), each.name())));
   }
 
   private HistoryState log(HistoryCommand command) {
@@ -226,21 +206,6 @@ public final class Rebuild {
             frontier,
             epoch -> state.listed().stream().anyMatch(each -> each.ownerEpoch() == epoch))
         .filter(found -> state.isArchiving() && found.version() >= frontier);
-  }
-
-  /** At the first level, the directory drops those that it has no second place for (Q5). */
-  private void requireRoomForConstraints(Catalog archived) {
-    long entryLabels =
-        Stream.concat(image.catalog().uniques().stream(), archived.uniques().stream())
-            .map(Unique::entryLabel)
-            .distinct()
-            .count();
-    if (!image.has(Level.SECOND)
-        && entryLabels + image.catalog().declaredUniques().size() > Unique.MAX_COUNT) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT,
-          "so many constraints can be kept only once the upgrade is finished. Run 'admin finalize' first");
-    }
   }
 
   private HistoryReply look() {

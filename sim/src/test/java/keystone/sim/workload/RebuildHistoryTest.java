@@ -26,7 +26,6 @@ import keystone.wire.directory.OwnerRecord;
 import keystone.wire.history.Epoch;
 import keystone.wire.history.EpochLinks;
 import keystone.wire.history.HistoryCommand;
-import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryRequest;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.PinnedManifests;
@@ -43,12 +42,6 @@ final class RebuildHistoryTest extends RebuildFixture {
         from.equals("operator")
             && message instanceof HistoryRequest request
             && request.command() instanceof HistoryCommand.Drop);
-  }
-
-  @Test
-  @Tag("first-level")
-  void orBeforeAnUpgradeIsFinishedByTheCommand() {
-    takeCheckpointDuringRebuild((_, _) -> false);
   }
 
   @Test
@@ -88,37 +81,6 @@ final class RebuildHistoryTest extends RebuildFixture {
     assertThat(runAt("during", "MATCH (a:A) USING INDEX a:A(u) WHERE a.u = 7 RETURN a.id"))
         .isEqualTo("[7]");
     assertThat(runAt("during", "SHOW CONSTRAINTS YIELD name WHERE name = 'u'")).isEqualTo("[u]");
-  }
-
-  @Test
-  @Tag("first-level")
-  void aCommandThatHearsLateOfItsSuccessKeepsLaterCheckpoints() {
-    loseDisks(victims);
-    Rebuild rebuild = newRebuild();
-    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
-    simulation
-        .network()
-        .setTap((_, to, message) ->
-            !(to.equals("operator")
-                && message instanceof HistoryReply reply
-                && reply.state().scheduled().size() > 1));
-    var applied =
-        Fiber.submit(
-            operator,
-            () -> {
-              rebuild.apply(plan);
-              return true;
-            });
-    simulation.runFor(Duration.ofSeconds(5));
-    run("CALL keystone.checkpoint('after')");
-    var _ =
-        await(() ->
-            directory().apply(new HistoryCommand.Schedule(Long.MAX_VALUE, 600, true)).isDone());
-    simulation.runFor(Duration.ofMillis(100));
-    simulation.network().setTap((_, _, _) -> true);
-    simulation.await(applied, LIMIT);
-
-    assertThat(run("CALL keystone.checkpoints() YIELD name")).contains("after");
   }
 
   @Test
