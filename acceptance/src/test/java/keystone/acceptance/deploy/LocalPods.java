@@ -2,6 +2,7 @@ package keystone.acceptance.deploy;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Objects.requireNonNull;
 
 import io.fabric8.kubernetes.api.model.Container;
 import io.fabric8.kubernetes.api.model.EnvVar;
@@ -123,7 +124,7 @@ final class LocalPods implements AutoCloseable {
       return variable.getValue();
     }
     if (variable.getValueFrom().getResourceFieldRef() != null) {
-      return container.getResources().getRequests().get("cpu").getAmount();
+      return requireNonNull(container.getResources().getRequests().get("cpu")).getAmount();
     }
     SecretKeySelector key = variable.getValueFrom().getSecretKeyRef();
     return key == null ? pod : Files.readString(secret(key.getName()).resolve(key.getKey()));
