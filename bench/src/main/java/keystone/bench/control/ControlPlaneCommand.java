@@ -61,6 +61,12 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   @Option(names = "--writes", description = "Writes a second, in all.")
   private double writes = 22_000;
 
+  @Option(names = "--lapses", description = "How often a minute each node is late for 75 ms.")
+  private double lapses;
+
+  @Option(names = "--benchings", description = "How often a minute each node is late for 1.7 s.")
+  private double benchings;
+
   @Option(names = "--warmup", paramLabel = "SECONDS")
   private int warmupSeconds = 15;
 
@@ -94,6 +100,8 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<TappedNetwork> nodeNetworks = new ArrayList<>();
   private final CompletableFuture<ClusterStatus> failure = new CompletableFuture<>();
+
+  private volatile Lateness lateness = Lateness.NONE;
 
   private interface Phase {
     void run() throws IOException, InterruptedException;
@@ -130,8 +138,10 @@ public final class ControlPlaneCommand implements Callable<Integer> {
         "all nodes are heard again",
         status -> status.isServing() && status.underReplicated() == 0);
     startProxies();
+    lateness = new Lateness(lapses, benchings);
     Thread.sleep(Duration.ofSeconds(warmupSeconds));
     measure("Steady", () -> Thread.sleep(Duration.ofSeconds(seconds)));
+    lateness = Lateness.NONE;
     if (lose > 0) {
       measure("Losing " + lose + " nodes of one zone", () -> loseNodes(admin));
     }
@@ -219,7 +229,14 @@ public final class ControlPlaneCommand implements Callable<Integer> {
       loop.execute(() -> {
         var _ =
             new HollowNode(
-                loop, network, disk, members.addresses(), profile, logs, partitionMib << 20);
+                loop,
+                network,
+                disk,
+                members.addresses(),
+                profile,
+                logs,
+                partitionMib << 20,
+                () -> lateness);
       });
     }
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import keystone.directory.client.NodeAgent;
 import keystone.runtime.Disk;
 import keystone.runtime.Loop;
@@ -16,14 +17,18 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NewObject;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
+import keystone.wire.directory.Slowness;
 import keystone.wire.directory.Verdict;
+import keystone.wire.health.Thresholds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A real agent with no data behind it. It reports what a node that writes and flushes would. As a
- * primary it completes each join after a fixed time.
+ * primary it completes each join after a fixed time, and complains of the backups that are late.
  */
 final class HollowNode implements NodeAgent.Listener {
   private static final long JOIN_NANOS = MILLISECONDS.toNanos(500);
@@ -42,6 +47,11 @@ final class HollowNode implements NodeAgent.Listener {
   private final BitSet wanted = new BitSet();
 
   private final ArrayDeque<NewObject> newest = new ArrayDeque<>();
+  private final Supplier<Lateness> lateness;
+
+  /** The nodes that it sends records to, or null if they are to be found again. */
+  private int @Nullable [] backups;
+
   private long version;
 
   /** Call it on the loop. */
@@ -52,7 +62,9 @@ final class HollowNode implements NodeAgent.Listener {
       List<Address> members,
       NodeProfile profile,
       HollowLogs logs,
-      long partitionBytes) {
+      long partitionBytes,
+      Supplier<Lateness> lateness) {
+    this.lateness = lateness;
     this.logs = logs;
     this.loop = loop;
     this.partitionBytes = partitionBytes;
@@ -60,17 +72,44 @@ final class HollowNode implements NodeAgent.Listener {
     agent = new NodeAgent(loop, network, disk, _ -> {}, members, profile, this);
     agent.start();
     loop.schedule(loop.random().nextLong(REPEAT_NANOS), this::repeat);
+    loop.schedule(loop.random().nextLong(Thresholds.WRITE_MARGIN_NANOS), this::complain);
   }
 
   @Override
   public void imageChanged(ClusterImage previous, ClusterImage image, int[] changedPartitions) {
+    BitSet toJoin = new BitSet();
+    if (changedPartitions.length > 0) {
+      backups = null;
+    }
+    for (NodeInfo node : previous.nodes()) {
+      if (node.isBenched() && !image.node(node.id()).isBenched()) {
+        led.stream().filter(each -> image.placement(each).involves(node.id())).forEach(toJoin::set);
+      }
+    }
     for (int partition : changedPartitions) {
       wanted.set(partition, image.placement(partition).targets().getFirst() == agent.node());
       led.set(partition, image.placement(partition).primary().incarnation() == agent.incarnation());
-      if (led.get(partition)) {
-        join(image.placement(partition));
+      toJoin.set(partition, led.get(partition));
+    }
+    toJoin.stream().mapToObj(image::placement).forEach(this::join);
+  }
+
+  private void complain() {
+    if (backups == null) {
+      backups =
+          led.stream()
+              .flatMap(each -> agent.image().placement(each).targets().stream().mapToInt(id -> id))
+              .filter(node -> node != agent.node())
+              .distinct()
+              .toArray();
+    }
+    for (int node : backups) {
+      if (lateness.get().isLate(node, loop.nowNanos())) {
+        agent.complain(agent.image().node(node), Slowness.LATE);
+        agent.beatSoon();
       }
     }
+    loop.schedule(Thresholds.WRITE_MARGIN_NANOS, this::complain);
   }
 
   @Override
@@ -134,6 +173,7 @@ final class HollowNode implements NodeAgent.Listener {
   private void join(Placement placement) {
     placement.targets().stream()
         .map(agent.image()::node)
+        .filter(node -> !node.isBenched() || agent.image().liveCopies(placement) < 2)
         .filter(node -> node.alive() && placement.inSync().stream().noneMatch(node::runs))
         .findFirst()
         .ifPresent(node -> {

@@ -5,8 +5,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import keystone.directory.state.DirectoryState;
-import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Witness;
 import org.jspecify.annotations.Nullable;
@@ -48,19 +46,12 @@ public final class History {
   }
 
   /** The names of the nodes that hold copies, or of all before any does, as of the first call. */
-  public Set<String> holders() {
+  Set<String> holders() {
     if (holders == null) {
-      ClusterImage image = state.image();
       holders =
-          image.placements().stream()
-              .flatMap(placement -> placement.inSync().stream())
-              .map(CopyId::node)
-              .distinct()
-              .map(node -> image.node(node).name())
+          state.nodes().holdings().holders(state.image().nodes()).stream()
+              .map(NodeInfo::name)
               .collect(Collectors.toCollection(TreeSet::new));
-      if (holders.isEmpty()) {
-        holders.addAll(image.nodes().stream().map(NodeInfo::name).toList());
-      }
     }
     return holders;
   }

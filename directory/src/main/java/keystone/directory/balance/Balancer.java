@@ -134,7 +134,7 @@ public final class Balancer {
     allowance = allowance % 1 + perNano * Math.min(now - plannedAtNanos, BURST_NANOS);
     plannedAtNanos = now;
     awaitingPlan = true;
-    List<Planner.Standing> standings = nodes.of(image);
+    List<Planner.Standing> standings = nodes.of(image, state.nodes().holdings());
     Orders orders = Orders.of(state);
     PartitionWeights copied = weights.copy(image.partitionCount(), now - weighedAtNanos >= 0);
     RandomGenerator random = new SplittableRandom(loop.random().nextLong());

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import keystone.directory.state.DirectoryState;
+import keystone.directory.state.Holdings;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
@@ -63,23 +65,30 @@ public final class NodeStandings {
     this.loop = loop;
   }
 
-  /** Takes the image after each entry. */
-  public void follow(ClusterImage image) {
+  /** Call it after each entry. */
+  public void follow(DirectoryState state) {
+    ClusterImage image = state.image();
+    Holdings holdings = state.nodes().holdings();
     if (image.version() != followed.version() && !image.nodes().equals(followed.nodes())) {
       // A follower makes no plans, so it has yet to see how the nodes' last states ended.
-      var _ = of(followed);
-      var _ = of(image);
+      var _ = of(followed, holdings);
+      var _ = of(image, holdings);
+    }
+    if (!state.changedPlacements().isEmpty()) {
+      for (int node : newcomers.stream().toArray()) {
+        newcomers.set(node, !holdings.isInSync(image.node(node)));
+      }
     }
     followed = image;
   }
 
   /** Each node's standing now, by its id. */
-  List<Planner.Standing> of(ClusterImage image) {
+  List<Planner.Standing> of(ClusterImage image, Holdings holdings) {
     long now = loop.nowNanos();
-    Set<String> zonesDown = zonesOut(image, node -> !node.alive());
-    Set<String> zonesSlow = zonesOut(image, node -> !node.alive() || node.isBenched());
+    Set<String> zonesDown = zonesOut(image, holdings, node -> !node.alive());
+    Set<String> zonesSlow = zonesOut(image, holdings, node -> !node.alive() || node.isBenched());
     return image.nodes().stream()
-        .map(node -> standing(image, node, zonesDown, zonesSlow, now))
+        .map(node -> standing(holdings, node, zonesDown, zonesSlow, now))
         .toList();
   }
 
@@ -98,17 +107,16 @@ public final class NodeStandings {
   }
 
   /** The zones in which all are out, of several nodes that ought to hold something. */
-  private static Set<String> zonesOut(ClusterImage image, Predicate<NodeInfo> isOut) {
-    BitSet used = new BitSet();
-    if (image.nodes().stream()
-        .anyMatch(node -> isOut.test(node) && !node.profile().zone().isEmpty())) {
-      image.placements().forEach(placement -> placement.targets().forEach(used::set));
-    }
+  private static Set<String> zonesOut(
+      ClusterImage image, Holdings holdings, Predicate<NodeInfo> isOut) {
     Set<String> withOneOut = new HashSet<>();
     Set<String> down = new HashSet<>();
     for (NodeInfo node : image.nodes()) {
       String zone = node.profile().zone();
-      if (isOut.test(node) && used.get(node.id()) && !zone.isEmpty() && !withOneOut.add(zone)) {
+      if (isOut.test(node)
+          && holdings.isTarget(node.id())
+          && !zone.isEmpty()
+          && !withOneOut.add(zone)) {
         down.add(zone);
       }
     }
@@ -119,10 +127,10 @@ public final class NodeStandings {
   }
 
   /** One that is benched before it has ever joined has nothing that is worth waiting for. */
-  private boolean hasHeldCopies(ClusterImage image, NodeInfo node) {
+  private boolean hasHeldCopies(Holdings holdings, NodeInfo node) {
     boolean firstLook = !spells.containsKey(node.id()) && !node.isBenched();
     if (firstLook || newcomers.get(node.id())) {
-      newcomers.set(node.id(), node.alive() && !image.isInSync(node));
+      newcomers.set(node.id(), node.alive() && !holdings.isInSync(node));
     }
     return !newcomers.get(node.id());
   }
@@ -145,8 +153,8 @@ public final class NodeStandings {
   }
 
   private Planner.Standing standing(
-      ClusterImage image, NodeInfo node, Set<String> zonesDown, Set<String> zonesSlow, long now) {
-    boolean benched = hasHeldCopies(image, node) && node.isBenched();
+      Holdings holdings, NodeInfo node, Set<String> zonesDown, Set<String> zonesSlow, long now) {
+    boolean benched = hasHeldCopies(holdings, node) && node.isBenched();
     long waitNanos =
         (benched ? zonesSlow : zonesDown).contains(node.profile().zone())
             ? REPAIR_ZONE_AFTER_NANOS

@@ -1,5 +1,6 @@
 package keystone.directory.leader;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,12 @@ final class BucketReach {
       return;
     }
 
-    for (Placement placement : image.placements()) {
+    BitSet affected = new BitSet();
+    image.nodes().stream()
+        .filter(this::isCutOff)
+        .forEach(node -> affected.or(state.nodes().holdings().partitionsOf(node.id())));
+    for (int partition : affected.stream().toArray()) {
+      Placement placement = image.placement(partition);
       if (isCutOff(image.node(placement.primary().node()))) {
         placement.inSync().stream()
             .filter(copy -> image.isAlive(copy) && canLead(image.node(copy.node())))

@@ -175,7 +175,7 @@ final class FailureDetector {
   }
 
   private boolean hasLeft(NodeInfo node) {
-    return watch(node).phase == Heartbeat.Phase.LEAVING && !state.image().isInSync(node);
+    return watch(node).phase == Heartbeat.Phase.LEAVING && !state.nodes().holdings().isInSync(node);
   }
 
   /** Whether each of its partitions would go on taking writes, and answering from warm caches. */
@@ -190,7 +190,8 @@ final class FailureDetector {
               && watch.heard
               && (coldWillDo || watch.phase != Heartbeat.Phase.WARMING);
         };
-    return image.placements().stream()
+    return state.nodes().holdings().partitionsOf(leaving.id()).stream()
+        .mapToObj(image::placement)
         .filter(placement -> placement.inSync().stream().anyMatch(leaving::runs))
         .allMatch(placement -> placement.inSync().stream().filter(stays).count() >= 2);
   }

@@ -2,8 +2,12 @@ package keystone.directory.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import keystone.wire.Peer;
 import keystone.wire.directory.Heartbeat;
@@ -21,8 +25,10 @@ final class Follower {
   /** After this long, a delta that the node's heartbeats still lack is taken as lost. */
   private static final long LOST_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The version of the latest change to each partition that it has not acknowledged. */
-  private final Map<Integer, Long> unacknowledged = new TreeMap<>();
+  /**
+   * The version of the latest change to each partition that it has not acknowledged, oldest first.
+   */
+  private final SequencedMap<Integer, Long> unacknowledged = new LinkedHashMap<>();
 
   /** No change after this version is missing from {@link #unacknowledged}. */
   private long trackedSince;
@@ -38,7 +44,7 @@ final class Follower {
   }
 
   void changed(Placement placement) {
-    unacknowledged.put(placement.partition(), placement.changedAt());
+    unacknowledged.putLast(placement.partition(), placement.changedAt());
   }
 
   /** It needs every placement of this version, as when they are first made. */
@@ -59,7 +65,9 @@ final class Follower {
       awaitedSinceNanos = nowNanos;
     }
     trackedSince = Math.max(trackedSince, version);
-    unacknowledged.values().removeIf(changedAt -> changedAt <= version);
+    while (!unacknowledged.isEmpty() && unacknowledged.firstEntry().getValue() <= version) {
+      unacknowledged.pollFirstEntry();
+    }
   }
 
   /** Forgets a broken connection, and says whether it was this process's. */
@@ -67,6 +75,18 @@ final class Follower {
     boolean own = broken.equals(peer);
     peer = own ? null : peer;
     return own && incarnation == node.incarnation();
+  }
+
+  private List<Integer> unsent() {
+    List<Integer> partitions = new ArrayList<>();
+    for (Map.Entry<Integer, Long> change : unacknowledged.reversed().entrySet()) {
+      if (change.getValue() <= sentVersion) {
+        break;
+      }
+      partitions.add(change.getKey());
+    }
+    Collections.sort(partitions);
+    return partitions;
   }
 
   /** Sends the node, if it is connected, what it lacks. */
@@ -77,7 +97,7 @@ final class Follower {
     byte[] delta =
         sentVersion < trackedSince
             ? deltas.pacedSince(sentVersion)
-            : deltas.pacedSince(sentVersion, unacknowledged.keySet());
+            : deltas.pacedSince(sentVersion, unsent());
     peer.send(update.apply(delta));
     if (delta.length > 0) {
       sentVersion = deltas.version();

@@ -231,14 +231,10 @@ final class NodeService {
 
   /** Writes that wait for a slow primary reach no other node, which so has nothing to time. */
   private void askForSecondOpinions(NodeInfo doubted) {
-    BitSet peers = new BitSet();
-    for (Placement placement : state.image().placements()) {
-      if (placement.involves(doubted.id())) {
-        addInvolved(placement, peers);
-      }
-    }
-    peers.clear(doubted.id());
-    peers.stream()
+    state
+        .nodes()
+        .holdings()
+        .peersOf(doubted.id())
         .forEach(node ->
             follower(node)
                 .send(

@@ -17,6 +17,7 @@ public final class NodeTable {
 
   private final List<NodeInfo> nodes;
   private final List<Folder> folders;
+  private final Holdings holdings = new Holdings();
   private int lastIncarnation;
   private @Nullable List<NodeInfo> published;
 
@@ -30,6 +31,10 @@ public final class NodeTable {
   /** The highest that any process has been given. */
   public int lastIncarnation() {
     return lastIncarnation;
+  }
+
+  public Holdings holdings() {
+    return holdings;
   }
 
   /** As they stand within the entry that is being applied. */

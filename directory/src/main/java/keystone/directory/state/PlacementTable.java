@@ -3,9 +3,11 @@ package keystone.directory.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
+import keystone.wire.directory.ChunkedList;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ final class PlacementTable {
   private final List<Placement> placements;
   private List<Placement> changes = new ArrayList<>();
   private List<Placement> replaced = new ArrayList<>();
-  private @Nullable List<Placement> published;
+  private List<Placement> published;
 
   /** It decides nothing, and members may differ in what they counted before level 2. */
   long movesCompleted;
@@ -33,6 +35,7 @@ final class PlacementTable {
     this.nodes = nodes;
     this.placements = new ArrayList<>(placements);
     this.published = placements;
+    placements.forEach(nodes.holdings()::add);
   }
 
   boolean isCurrent(int partition, long epoch) {
@@ -49,12 +52,18 @@ final class PlacementTable {
       List<CopyId> copies = chosen.stream().map(nodes::firstCopyOn).toList();
       placements.add(new Placement(placements.size(), version, 1, 1, copies, chosen));
       changes.add(placements.getLast());
+      nodes.holdings().add(placements.getLast());
     }
-    published = null;
   }
 
   void failOverAll(long version) {
-    for (int partition = 0; partition < placements.size(); partition++) {
+    BitSet affected = new BitSet();
+    for (NodeInfo node : nodes.all()) {
+      if (nodes.holdings().hasDeadCopies(node)) {
+        affected.or(nodes.holdings().partitionsOf(node.id()));
+      }
+    }
+    for (int partition : affected.stream().toArray()) {
       Placement old = placements.get(partition);
       if (alive(old.inSync()).size() < old.inSync().size()) {
         replaceIfChanged(old, settled(old.inSync(), old.targets()), version);
@@ -64,7 +73,7 @@ final class PlacementTable {
 
   /** Takes a slow node out of each set that has two other live members (P11). */
   void bench(int node, long version) {
-    for (int partition = 0; partition < placements.size(); partition++) {
+    for (int partition : nodes.holdings().partitionsOf(node).stream().toArray()) {
       Placement old = placements.get(partition);
       CopyId slow = old.copyOn(node);
       if (slow != null) {
@@ -237,7 +246,7 @@ final class PlacementTable {
     Placement old = placements.set(placement.partition(), placement);
     changes.add(placement);
     replaced.add(old);
-    published = null;
+    nodes.holdings().replace(old, placement);
   }
 
   /** As they stand within the entry that is being applied. */
@@ -259,13 +268,12 @@ final class PlacementTable {
   }
 
   boolean changed() {
-    return published == null;
+    return !changes.isEmpty();
   }
 
+  /** Call it after each entry that has changed any. */
   List<Placement> publish() {
-    if (published == null) {
-      published = Collections.unmodifiableList(new ArrayList<>(placements));
-    }
+    published = ChunkedList.overlay(published, changes, Placement::partition);
     return published;
   }
 }

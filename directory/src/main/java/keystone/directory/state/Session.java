@@ -132,6 +132,9 @@ public final class Session {
     long finishedVersion = 0;
     for (int i = decisions.size() - 1; i >= 0; i--) {
       Decisions.Batch batch = decisions.get(i);
+      if (!batch.sequences().intersects(sequences)) {
+        continue;
+      }
       SequenceSet left = batch.sequences().minus(sequences);
       if (left.isEmpty()) {
         decisions.remove(i);

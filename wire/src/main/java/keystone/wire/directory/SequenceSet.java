@@ -39,9 +39,26 @@ public final class SequenceSet {
   }
 
   public boolean contains(long sequence) {
+    return boundsUpTo(sequence) % 2 == 1;
+  }
+
+  private int boundsUpTo(long sequence) {
     int at = Arrays.binarySearch(bounds, sequence);
-    int boundsPassed = at >= 0 ? at + 1 : -at - 1;
-    return boundsPassed % 2 == 1;
+    return at >= 0 ? at + 1 : -at - 1;
+  }
+
+  /** It takes one search of the other set for each of this one's ranges. */
+  public boolean intersects(SequenceSet other) {
+    if (!mayOverlap(other)) {
+      return false;
+    }
+    for (int i = 0; i < bounds.length; i += 2) {
+      int next = other.boundsUpTo(bounds[i]);
+      if (next % 2 == 1 || (next < other.bounds.length && other.bounds[next] < bounds[i + 1])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public SequenceSet union(SequenceSet other) {
@@ -49,7 +66,7 @@ public final class SequenceSet {
   }
 
   public SequenceSet minus(SequenceSet other) {
-    return mayOverlap(other) ? combine(other, false) : this;
+    return intersects(other) ? combine(other, false) : this;
   }
 
   private boolean mayOverlap(SequenceSet other) {
