@@ -1,10 +1,10 @@
 package keystone.proxy.records;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.VertexColumn;
@@ -36,13 +36,14 @@ public final class FetchedRows {
   private static Map<VertexId, PropertyMap> fetch(
       EntryTable.Reader version, Collection<VertexId> vertices, Projection columns) {
     Map<VertexId, PropertyMap> found = new LinkedHashMap<>();
-    for (List<VertexId> some :
-        vertices.stream().gather(Gatherers.windowFixed(VERTICES_A_READ)).toList()) {
-      ReadInput input = ReadInput.of(VertexColumn.of(some.toArray(VertexId[]::new)));
+    VertexId[] all = vertices.toArray(VertexId[]::new);
+    for (int from = 0; from < all.length; from += VERTICES_A_READ) {
+      VertexId[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + VERTICES_A_READ));
+      ReadInput input = ReadInput.of(VertexColumn.of(some));
       try (Read read = version.open(new ReadSpec.Fetch(List.of(), columns), input, Guess.NONE)) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {
           for (int row = 0; row < rows.groupCount(); row++) {
-            found.put(some.get(rows.input(row)), rowAt(rows, row, columns));
+            found.put(some[rows.input(row)], rowAt(rows, row, columns));
           }
         }
       }
