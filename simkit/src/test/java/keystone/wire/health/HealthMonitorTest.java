@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import org.junit.jupiter.api.Test;
@@ -163,6 +165,48 @@ class HealthMonitorTest {
     peer.answered(2, asker.nowNanos());
 
     assertThat(peer.isHealthy()).isTrue();
+  }
+
+  @Test
+  void theMedianThatFollowsChangesIsThatOfAllPeers() {
+    Random random = new Random(7);
+    UsualDelay usual = new UsualDelay();
+    List<PeerHealth> all = new ArrayList<>();
+    List<PeerHealth> removed = new ArrayList<>();
+    for (long number = 1; number < 20_000; number++) {
+      long nowNanos = asker.nowNanos();
+      if (all.size() < 1 + number / 500) {
+        all.add(new PeerHealth(monitor, usual, "", nowNanos));
+      }
+      PeerHealth peer = all.get(random.nextInt(all.size()));
+      switch (random.nextInt(20)) {
+        case 0 -> peer.broke();
+        case 1 -> peer.forgive();
+        case 2 -> {
+          peer.counted.remove();
+          all.remove(peer);
+          removed.add(peer);
+        }
+        case 3 -> removed.stream().limit(3).forEach(gone -> gone.answered(1, nowNanos));
+        case 4, 5, 6, 7, 8, 9 -> peer.answered(number - random.nextInt(50), nowNanos);
+        case 10, 11 -> simulation.runFor(ofMillis(1));
+        case 12, 13 ->
+            assertThat(usual.nanos())
+                .isEqualTo(Math.max(median(all, _ -> true), median(all, PeerHealth::isMeasured)));
+        default -> peer.sent(number, nowNanos);
+      }
+    }
+  }
+
+  private static long median(List<PeerHealth> all, Predicate<PeerHealth> counts) {
+    long[] delays =
+        all.stream()
+            .filter(peer -> !peer.isBroken() && counts.test(peer))
+            .mapToLong(PeerHealth::usualDelayNanos)
+            .filter(delay -> delay >= 0)
+            .sorted()
+            .toArray();
+    return delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
   }
 
   private long millisOutAfterAPause(Answerer peer) {

@@ -23,6 +23,7 @@ public final class PeerHealth {
   private static final int TRIPS_IN_MEAN = 4;
 
   final String zone;
+  final UsualDelay.Entry counted;
 
   /** Whether the monitor is reviewing it. */
   boolean watched;
@@ -43,9 +44,10 @@ public final class PeerHealth {
   private long arrearsNanos;
   private long latenessAsOfNanos;
 
-  PeerHealth(HealthMonitor monitor, String zone, long nowNanos) {
+  PeerHealth(HealthMonitor monitor, UsualDelay usual, String zone, long nowNanos) {
     this.monitor = monitor;
     this.zone = zone;
+    counted = usual.new Entry(this);
     lastSentNanos = nowNanos - PROBE_GAP_NANOS;
     unhealthySinceNanos = nowNanos;
     lateSinceNanos = nowNanos;
@@ -57,11 +59,13 @@ public final class PeerHealth {
   public void sent(long number, long nowNanos) {
     lastSentNanos = nowNanos;
     unanswered.add(number, monitor.attentiveNanos(nowNanos));
+    counted.noteChange();
     monitor.watch(this);
   }
 
   public void answered(long number, long nowNanos) {
     broken = false;
+    counted.noteChange();
     if (!unanswered.isOldestSettledBy(number)) {
       return;
     }
@@ -79,6 +83,7 @@ public final class PeerHealth {
   /** The connection failed, so what was sent will not be answered. It is late until it answers. */
   public void broke() {
     unanswered.clear();
+    counted.noteChange();
     broken = true;
     late = true;
   }
@@ -90,6 +95,9 @@ public final class PeerHealth {
 
   /** Counts the peer as slow from now, for a caller that has acted on its lateness already. */
   public void holdOut(long nowNanos) {
+    if (!isSlow()) {
+      monitor.noteHeldOut(this);
+    }
     hold.extend(nowNanos);
   }
 
