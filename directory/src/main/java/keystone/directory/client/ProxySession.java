@@ -97,7 +97,7 @@ public final class ProxySession {
    */
   private long versionTickBehindPiece;
 
-  private int proxies = 1;
+  private volatile int proxies = 1;
   private boolean refused;
   private boolean closed;
   private boolean advertises = true;
@@ -156,6 +156,11 @@ public final class ProxySession {
    */
   public ReadVersion latest() {
     return latest;
+  }
+
+  /** How many proxies take clients, and at least 1. Any thread may call. */
+  public int proxyCount() {
+    return proxies;
   }
 
   /** As the latest reply gave it. Any thread may call. */
@@ -462,7 +467,9 @@ public final class ProxySession {
       passOn(reply.values(), values, reply.version());
       ClusterImage image = latest.image().with(ImageDelta.decode(reply.delta()));
       loop.level().hear(image.level());
-      proxies = Math.max(1, image.proxyCount());
+      if (!image.knownProxies().equals(latest.image().knownProxies())) {
+        proxies = Math.max(1, image.proxyCount());
+      }
       if (image.catalog().fenceVersion() != latest.image().catalog().fenceVersion()) {
         fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       }

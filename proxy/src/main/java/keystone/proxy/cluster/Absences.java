@@ -85,6 +85,8 @@ public final class Absences {
     if (!version.image().knownProxies().equals(known)) {
       compare(version.image().knownProxies(), timesOthers, nowNanos);
     }
+    // An equal list is taken too, so that the next tick finds the same object at once.
+    known = version.image().knownProxies();
     if (unsureSinceNanos != null && gone().isEmpty()) {
       unsureSinceNanos = null;
     }
@@ -108,7 +110,6 @@ public final class Absences {
     }
     missedAtNanos.keySet().removeAll(present);
     forgetOld(nowNanos);
-    known = next;
   }
 
   private void forgetOld(long nowNanos) {

@@ -30,6 +30,7 @@ public final class DirectoryHub {
   private final ProxySession session;
   private final HistoryClient history;
   private final RunningSnapshots running = new RunningSnapshots();
+  private final RoutingUpdates updates = new RoutingUpdates();
   private final FailedBuilds failedBuilds = new FailedBuilds();
   private final Editions catalogs = Editions.withCutoffs();
   private final Editions schemas = Editions.withoutCutoffs();
@@ -86,6 +87,11 @@ public final class DirectoryHub {
   /** The session's id, or that of the last one while a new one opens. Any thread may call. */
   public long sessionId() {
     return session.latest().session();
+  }
+
+  /** How many proxies take clients, and at least 1. Any thread may call. */
+  public int proxyCount() {
+    return session.proxyCount();
   }
 
   /** Whether another proxy takes clients now. Any thread may call. */
@@ -168,7 +174,7 @@ public final class DirectoryHub {
   }
 
   void updateRouting() {
-    routing = routing.at(session.latest().image());
+    routing = updates.at(session.latest().image());
   }
 
   private Snapshot register(ReadVersion version) {

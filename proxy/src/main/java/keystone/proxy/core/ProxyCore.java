@@ -22,7 +22,6 @@ import keystone.query.gds.ProjectedGraphs;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
-import keystone.wire.directory.ClusterImage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +96,7 @@ public final class ProxyCore {
             values,
             new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
-            new TeamLedger(home, () -> teamSettings(hub.latestImage())),
+            new TeamLedger(home, () -> teamSettings(hub)),
             new Activity(home, new OtherProxies(hub)),
             new ProjectedGraphs(),
             new Departure(hub),
@@ -116,8 +115,8 @@ public final class ProxyCore {
     return shared.teams();
   }
 
-  private static TeamLedger.Settings teamSettings(ClusterImage image) {
-    return new TeamLedger.Settings(image.catalog(), image.proxyCount());
+  private static TeamLedger.Settings teamSettings(DirectoryHub hub) {
+    return new TeamLedger.Settings(hub.latestImage().catalog(), hub.proxyCount());
   }
 
   /** How many storage nodes the cluster has. Any thread may call. */

@@ -26,6 +26,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Routing;
+import keystone.proxy.cluster.RoutingUpdates;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.locate.RecentValues;
 import keystone.proxy.retry.StaleSnapshot;
@@ -453,7 +454,7 @@ class ReadRouterTest {
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));
       KnownDecisions known = KnownDecisions.NONE.with(DecisionUpdate.whole(9, decisions));
       snapshot = new Snapshot(new ReadVersion(9, 2, image, known), 0, 0, new AtomicLong());
-      Routing routing = Routing.EMPTY.at(image);
+      Routing routing = new RoutingUpdates().at(image);
       proxy = simulation.newProcess("proxy");
       router =
           new ReadRouter(

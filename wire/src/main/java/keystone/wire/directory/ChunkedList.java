@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 
 /** An immutable list. One that differs in a few items shares all chunks but those of the items. */
@@ -28,7 +29,7 @@ public final class ChunkedList<T> extends AbstractList<T> implements RandomAcces
     if (changes.isEmpty()) {
       return base;
     }
-    Object[][] shared = base instanceof ChunkedList<T> list ? list.chunks : split(base.toArray());
+    Object[][] shared = chunksOf(base);
     Object[][] chunks = shared.clone();
     int size = base.size();
     for (T change : changes) {
@@ -44,6 +45,33 @@ public final class ChunkedList<T> extends AbstractList<T> implements RandomAcces
       chunks[chunk][at % CHUNK] = change;
     }
     return new ChunkedList<>(chunks, size);
+  }
+
+  /**
+   * Names, in order, each index at which the later list has an item that the earlier one lacks or
+   * that is another object. Chunks that they share are not looked into.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public static <T> void forEachChanged(List<T> earlier, List<T> later, IntConsumer changed) {
+    if (earlier == later) {
+      return;
+    }
+    Object[][] before = chunksOf(earlier);
+    Object[][] after = chunksOf(later);
+    for (int chunk = 0; chunk < after.length; chunk++) {
+      if (chunk < before.length && before[chunk] == after[chunk]) {
+        continue;
+      }
+      for (int at = 0; at < CHUNK && chunk * CHUNK + at < later.size(); at++) {
+        if (chunk >= before.length || before[chunk][at] != after[chunk][at]) {
+          changed.accept(chunk * CHUNK + at);
+        }
+      }
+    }
+  }
+
+  private static Object[][] chunksOf(List<?> items) {
+    return items instanceof ChunkedList<?> list ? list.chunks : split(items.toArray());
   }
 
   private static Object[][] split(Object[] items) {
