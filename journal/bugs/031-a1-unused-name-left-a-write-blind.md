@@ -8,7 +8,8 @@ blind, and its shared hold passed the rival. That the catalog lacks a name is an
 so. Tests of labels did, in five places.
 
 **A relative.** `id(c) = $id` and `elementId(c) = $id` dropped an id whose label the catalog lacked, with no read. A write that was guarded by
-the absence of that vertex was blind too.
+the absence of that vertex was blind too. A later check found that it still was for `MATCH (c:!Account) WHERE id(c) = $id`, if the negation
+left the planner only one label. The id's label is now looked up first in every case.
 
 | Option | Verdict |
 |---|---|

@@ -102,8 +102,8 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
   }
 
   private boolean hasLabel(VertexId vertex, Execution execution) {
-    return label == ReadSpec.ANY_LABEL
-        ? execution.names().isLabel(vertex.label())
-        : vertex.label() == label;
+    // After a negation, the plan's label may be the only one just because there is no other yet.
+    return execution.names().isLabel(vertex.label())
+        && (label == ReadSpec.ANY_LABEL || vertex.label() == label);
   }
 }
