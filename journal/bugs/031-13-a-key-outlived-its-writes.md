@@ -28,6 +28,5 @@ hashes as there are partitions. None of this was timed.
 
 - A record that was written below level 3 has no list, and stays.
 - If two rebuilds in a row each take back a part of one transaction, its key stays.
-- A transaction with only a command has no witness. If its key's partition is lost in that second, the command stays and its repeat runs again.
-  Witnesses in every partition would make each keyed command need them all. The directory could keep such keys until the archive has them, which needs
-  a new table in its snapshot, and was not built.
+
+The key of a transaction with only a command was lost with its partition too. That has [its own entry](031-found-a-rebuild-forgot-a-commands-key.md).

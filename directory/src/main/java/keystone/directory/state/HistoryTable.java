@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryBounds;
 import keystone.wire.history.HistoryCommand;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryTable {
   private final Map<Long, Catalog> catalogs = new TreeMap<>();
   private final List<Checkpoint> checkpoints = new ArrayList<>();
+  private final List<HistoryState.KeptKey> unarchivedKeys = new ArrayList<>();
   private long maxKeepSeconds;
   private HistoryState.Archive archive = HistoryState.NONE.archive();
   private HistoryState.Inheritance inheritance = HistoryState.Inheritance.NONE;
@@ -137,6 +139,11 @@ public final class HistoryTable {
     publish();
   }
 
+  void keep(SessionCommand.KeepKey key, long version) {
+    unarchivedKeys.add(new HistoryState.KeptKey(version, key));
+    publish();
+  }
+
   /** Comes after the last command of an entry, since any of them may have changed the catalog. */
   void endEntry(long version, Catalog catalog) {
     if (!checkpoints.isEmpty() && checkpoints.getLast().version() == version) {
@@ -208,10 +215,18 @@ public final class HistoryTable {
   }
 
   private void publish() {
+    archiving = checkpoints.stream().anyMatch(Checkpoint::isScheduled);
+    // Without an archive there is no rebuild.
+    unarchivedKeys.removeIf(each -> !archiving || each.version() <= archive.frontier());
     state =
         new HistoryState(
-            List.copyOf(checkpoints), maxKeepSeconds, archive, inheritance, erasedAt, settings);
-    archiving = state.isArchiving();
+            List.copyOf(checkpoints),
+            maxKeepSeconds,
+            archive,
+            inheritance,
+            erasedAt,
+            settings,
+            List.copyOf(unarchivedKeys));
   }
 
   void read(ByteReader in) {
@@ -222,6 +237,7 @@ public final class HistoryTable {
     inheritance = saved.inheritance();
     erasedAt = saved.erasedAt();
     settings = saved.settings();
+    unarchivedKeys.addAll(saved.unarchivedKeys());
     for (int left = in.readCount(); left > 0; left--) {
       catalogs.put(in.readVarLong(), Catalog.read(in));
     }

@@ -113,6 +113,7 @@ record SessionCommands(
         case UniqueCommand.RevealUnique(int id) -> catalog.edit(editor -> editor.revealUnique(id));
         case SessionCommand.DropCheckpoint(long version, String name) ->
             state.history().drop(version, name);
+        case SessionCommand.KeepKey key -> state.history().keep(key, state.version());
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
           value = session;
@@ -143,7 +144,7 @@ record SessionCommands(
   private void runEach(Session sender, SessionCommand.ChangeCatalog all) {
     catalog.edit(editor -> all.accountChanges().forEach(editor.accounts()::apply));
     for (SessionCommand change : all.changes()) {
-      if (!(change instanceof AccountChange || change instanceof SessionCommand.DropCheckpoint)
+      if (!(change instanceof AccountChange || isIrrevocable(change))
           && run(sender, change).orThrow().value() == 0
           && (change instanceof IndexCommand.DropIndex
               || change instanceof UniqueCommand.DropUnique)) {
@@ -151,10 +152,15 @@ record SessionCommands(
             ErrorCode.CONFLICT, "Someone else has just dropped that index or constraint");
       }
     }
-    // Last, since they cannot be taken back.
     all.changes().stream()
-        .filter(SessionCommand.DropCheckpoint.class::isInstance)
-        .forEach(drop -> run(sender, drop));
+        .filter(SessionCommands::isIrrevocable)
+        .forEach(change -> run(sender, change));
+  }
+
+  /** These come last, since they cannot be taken back. */
+  private static boolean isIrrevocable(SessionCommand change) {
+    return change instanceof SessionCommand.DropCheckpoint
+        || change instanceof SessionCommand.KeepKey;
   }
 
   /** A proxy that had leased ids before could go on to use ones that the backup holds. */

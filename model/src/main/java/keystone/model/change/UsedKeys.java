@@ -44,6 +44,10 @@ public final class UsedKeys {
     }
   }
 
+  public static boolean storesRecord(Change change) {
+    return change instanceof Change.PutVertex && change.vertex().label() == LABEL;
+  }
+
   public static Change witness(VertexId written, VertexId record) {
     return new Change.HoldPair(written, 0, record, false);
   }

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
@@ -12,12 +15,13 @@ import keystone.model.change.Change;
 import keystone.model.change.KeyUse;
 import keystone.model.change.UsedKeys;
 import keystone.wire.history.ChangeFile;
+import keystone.wire.history.HistoryState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives rebuilt partitions the idempotency keys of the transactions that the others have kept, and
- * the revocations of the keys whose transactions are wholly lost (Q6). Its methods block the
- * calling fiber.
+ * Gives rebuilt partitions the idempotency keys of the transactions that the others or the
+ * directory have kept, and the revocations of the keys whose transactions are wholly lost (Q6). Its
+ * methods block the calling fiber.
  */
 final class KeyMending {
   private static final int CHANGES_A_FLUSH = 10_000;
@@ -35,6 +39,19 @@ final class KeyMending {
     this.nowMillis = nowMillis;
   }
 
+  /** Stores what the directory has kept since this version. It comes before any commit. */
+  void restore(List<HistoryState.KeptKey> kept, long since) {
+    Map<VertexId, Change> latest = new LinkedHashMap<>();
+    for (HistoryState.KeptKey each : kept) {
+      VertexId record = each.key().record();
+      if (each.version() > since && lost.hold(record)) {
+        latest.put(record, new Change.PutVertex(record, each.key().row()));
+      }
+    }
+    unflushed.addAll(latest.values());
+    flush();
+  }
+
   /** Takes each of the other partitions' commits in order. */
   void follow(ChangeFile.Part part) {
     for (Change change : part.changes()) {
@@ -47,7 +64,7 @@ final class KeyMending {
         if (lost.hold(record)) {
           store(record);
         }
-      } else if (change instanceof Change.PutVertex put && put.vertex().label() == UsedKeys.LABEL) {
+      } else if (change instanceof Change.PutVertex put && UsedKeys.storesRecord(put)) {
         revokeIfLost(put.vertex(), KeyUse.of(put.properties()));
       } else if (share != null
           && share.id.equals(part.id())

@@ -139,6 +139,7 @@ public final class Rebuild {
         new KeyMending(
             partitions,
             Math.max(loop.epochMillis(), SECONDS.toMillis(now.time().membersSeconds())));
+    keys.restore(now.state().unarchivedKeys(), point.version());
     Consumer<ChangeFile.Part> follow = mending::follow;
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();

@@ -14,6 +14,7 @@ import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
+import keystone.model.change.UsedKeys;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.Listing;
@@ -81,6 +82,15 @@ public final class Commit {
 
   public long fenceVersion() {
     return fenceVersion;
+  }
+
+  /** The records of the idempotency key that it uses up. */
+  public List<Change.PutVertex> keyRecords() {
+    return shares.stream()
+        .flatMap(List::stream)
+        .filter(UsedKeys::storesRecord)
+        .map(Change.PutVertex.class::cast)
+        .toList();
   }
 
   WriteScope scope() {

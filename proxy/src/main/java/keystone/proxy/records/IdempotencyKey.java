@@ -20,6 +20,7 @@ import keystone.model.read.ReadSpec;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,10 +118,12 @@ public final class IdempotencyKey {
 
   /** Frees the key, if any, that a constraint was declared under. From level 3. */
   public static void revokeFor(KeyUse.Build failed, Transactor transactor) {
+    PropertyMap row = KeyUse.at(transactor.latestMillis()).row();
     transactor.transact(graph -> {
-      graph.writes().putVertex(failed.revocation(), KeyUse.at(transactor.latestMillis()).row());
+      graph.writes().putVertex(failed.revocation(), row);
       return true;
     });
+    var _ = transactor.call(new SessionCommand.KeepKey(failed.revocation(), row)).orThrow();
   }
 
   /** Deletes the keys that have been kept long enough, and their revocations. */

@@ -67,10 +67,16 @@ public final class CatalogCommit {
   }
 
   private long publishTogether(List<SessionCommand> changes, PendingWrites.Claim writes) {
-
     Commit prepared = writes.prepared();
+    List<SessionCommand> all = new ArrayList<>(changes);
+    if (!changes.isEmpty() && administration.image().has(Level.THIRD)) {
+      // The changes outlive the loss of the key's partition, and so must the key (Q6).
+      prepared
+          .keyRecords()
+          .forEach(put -> all.add(new SessionCommand.KeepKey(put.vertex(), put.properties())));
+    }
     SessionCommand command =
-        new SessionCommand.ChangeCatalog(changes, prepared.id(), prepared.fenceVersion());
+        new SessionCommand.ChangeCatalog(all, prepared.id(), prepared.fenceVersion());
     CatalogLimits.check(command, administration.latestCatalog());
     // Nothing may wait between the two, so that no tick carries the commit ahead of the command.
     Supplier<CommandResult> result = administration.start(command);

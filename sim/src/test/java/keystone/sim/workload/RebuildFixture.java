@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.directory.client.HistoryClient;
+import keystone.model.KeystoneException;
 import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.node.history.Rebuild;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
@@ -132,6 +136,26 @@ abstract class RebuildFixture {
 
   List<Object> run(String statement) {
     return proxies.getFirst().await(simulation, statement, LIMIT);
+  }
+
+  /** Gives "ok", or else the failure's code. */
+  String runKeyed(int key, String statement) {
+    Statements proxy = proxies.getFirst();
+    TransactionOptions options =
+        new TransactionOptions(
+            false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("idempotencyKey", "k" + key));
+    return simulation.await(
+        Fiber.submit(
+            proxy.process(),
+            () -> {
+              try (Transaction transaction = proxy.database().begin(options)) {
+                CalmCluster.autoCommit(transaction, statement, Map.of());
+              } catch (KeystoneException e) {
+                return e.code().name();
+              }
+              return "ok";
+            }),
+        LIMIT);
   }
 
   <T> T await(Supplier<T> work) {

@@ -21,18 +21,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.Priority;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
-import keystone.model.change.UsedKeys;
 import keystone.node.history.Rebuild;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.system.Administration;
-import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.graph.WriteSet;
 import keystone.runtime.Fiber;
@@ -308,15 +304,9 @@ final class RebuildTest extends RebuildFixture {
     IntStream.range(100, 140).forEach(id -> runOnce(id, change.formatted(id)));
     loseDisks(victims);
     isLost = (_, _) -> false;
-    Rebuild rebuild = newRebuild();
-    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
-    apply(rebuild, plan);
+    rebuild();
 
-    IntStream.range(100, 140)
-        .filter(key ->
-            !plan.manifests()
-                .containsKey(VertexId.of(UsedKeys.LABEL, "0:k" + key).partition(PARTITIONS)))
-        .forEach(key -> runOnce(key, "CREATE (:Again)"));
+    IntStream.range(100, 140).forEach(key -> runOnce(key, "CREATE (:Again)"));
     assertThat(run("MATCH (a:A) WHERE a.id >= 100 RETURN a.id")).hasSizeBetween(1, 39);
     assertThat(run("MATCH (a:Again) RETURN a")).isEmpty();
   }
@@ -350,22 +340,7 @@ final class RebuildTest extends RebuildFixture {
   }
 
   private void runOnce(int key, String statement) {
-    Statements proxy = proxies.getFirst();
-    TransactionOptions options =
-        new TransactionOptions(
-            false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("idempotencyKey", "k" + key));
-    simulation.await(
-        Fiber.submit(
-            proxy.process(),
-            () -> {
-              try (Transaction transaction = proxy.database().begin(options)) {
-                CalmCluster.autoCommit(transaction, statement, Map.of());
-              } catch (KeystoneException e) {
-                assertThat(e.code()).isEqualTo(ErrorCode.ALREADY_APPLIED);
-              }
-              return true;
-            }),
-        LIMIT);
+    assertThat(runKeyed(key, statement)).isIn("ok", "ALREADY_APPLIED");
   }
 
   /** Among many nodes, some locators keep their arcs, and so have no other cause to gather. */

@@ -2,7 +2,9 @@ package keystone.wire.directory;
 
 import java.util.List;
 import java.util.Objects;
+import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
+import keystone.model.VertexId;
 import keystone.model.access.IdentityProvider;
 import keystone.model.access.Privilege;
 import keystone.model.access.Role;
@@ -195,6 +197,19 @@ public sealed interface SessionCommand {
       out.writeByte(96);
       out.writeVarLong(version);
       out.writeString(name);
+    }
+  }
+
+  /**
+   * Has the directory keep a record of an idempotency key, or a revocation, until the archive has
+   * it (Q6). It is never refused. From level 3.
+   */
+  record KeepKey(VertexId record, PropertyMap row) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(98);
+      record.write(out);
+      row.write(out);
     }
   }
 
@@ -415,6 +430,7 @@ public sealed interface SessionCommand {
               kind == 74 || kind == 79);
       case 96 -> new DropCheckpoint(in.readVarLong(), in.readString());
       case 97 -> new UniqueCommand.RevealUnique(in.readVarInt());
+      case 98 -> new KeepKey(VertexId.read(in), PropertyMap.read(in));
       case 75 -> new UniqueCommand.PublishUnique(in.readVarInt());
       case 71 -> new UniqueCommand.DropUnique(in.readVarInt(), in.readBoolean());
       case 72 -> new UniqueCommand.AssignUnique(in.readVarInt(), in.readBoolean());

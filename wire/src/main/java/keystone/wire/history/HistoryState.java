@@ -5,6 +5,7 @@ import java.util.Optional;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.settings.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     storage node has said
  * @param erasedAt the version at which the latest erasure began, or 0. Not at format level 1
  * @param settings null until they are logged, which takes format level 3 (K15)
+ * @param unarchivedKeys oldest first. Not below format level 3
  */
 public record HistoryState(
     List<Checkpoint> checkpoints,
@@ -23,9 +25,11 @@ public record HistoryState(
     Archive archive,
     Inheritance inheritance,
     long erasedAt,
-    @Nullable ClusterSettings settings) {
+    @Nullable ClusterSettings settings,
+    List<KeptKey> unarchivedKeys) {
   public static final HistoryState NONE =
-      new HistoryState(List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0, null);
+      new HistoryState(
+          List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0, null, List.of());
 
   /**
    * How far the archive reaches.
@@ -57,6 +61,21 @@ public record HistoryState(
      */
     public boolean isUnfinished() {
       return version > 0 && clusters.isEmpty();
+    }
+  }
+
+  /**
+   * The record of a command's idempotency key, or a build's revocation. A rebuild takes back
+   * neither the command nor the build's end, so it needs these until the archive has them (Q6).
+   */
+  public record KeptKey(long version, SessionCommand.KeepKey key) {
+    static KeptKey read(ByteReader in) {
+      return new KeptKey(in.readVarLong(), (SessionCommand.KeepKey) SessionCommand.read(in));
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarLong(version);
+      key.write(out);
     }
   }
 
@@ -114,7 +133,8 @@ public record HistoryState(
         new Inheritance(
             in.readList(ByteReader::readLong), in.readVarLong(), in.readLong(), in.readBoolean()),
         in.has(Level.SECOND) ? in.readVarLong() : 0,
-        in.has(Level.THIRD) ? in.readOptional(ClusterSettings::read) : null);
+        in.has(Level.THIRD) ? in.readOptional(ClusterSettings::read) : null,
+        in.has(Level.THIRD) ? in.readList(KeptKey::read) : List.of());
   }
 
   public void write(ByteWriter out) {
@@ -133,6 +153,7 @@ public record HistoryState(
     }
     if (out.has(Level.THIRD)) {
       out.writeOptional(settings, ClusterSettings::write);
+      out.writeList(unarchivedKeys, KeptKey::write);
     }
   }
 }
