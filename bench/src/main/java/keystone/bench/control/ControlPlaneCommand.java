@@ -61,6 +61,12 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   @Option(names = "--writes", description = "Writes a second, in all.")
   private double writes = 22_000;
 
+  @Option(names = "--uploads", description = "Flushes and merges a second, on each node.")
+  private double uploads = 0.33;
+
+  @Option(names = "--endpoints", description = "Blob endpoints, each with its own proofs.")
+  private int endpoints = 1;
+
   @Option(names = "--lapses", description = "How often a minute each node is late for 75 ms.")
   private double lapses;
 
@@ -236,6 +242,7 @@ public final class ControlPlaneCommand implements Callable<Integer> {
                 profile,
                 logs,
                 partitionMib << 20,
+                new HollowNode.Uploads(uploads, endpoints),
                 () -> lateness);
       });
     }

@@ -3,7 +3,6 @@ package keystone.bench.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,11 +11,11 @@ import keystone.runtime.Disk;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
+import keystone.wire.directory.BarrierReply;
 import keystone.wire.directory.BucketReport;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.LogPosition;
-import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.PartitionRequest;
@@ -34,8 +33,14 @@ final class HollowNode implements NodeAgent.Listener {
   private static final long JOIN_NANOS = MILLISECONDS.toNanos(500);
   private static final long REPEAT_NANOS = SECONDS.toNanos(3);
 
-  /** A real node names its last upload, and its newest by version and by time. */
-  private static final int NEWEST_OBJECTS = 3;
+  /** How often it flushes, merges or indexes, and to how many endpoints. */
+  record Uploads(double aSecond, int endpoints) {
+    Uploads {
+      if (endpoints < 1) {
+        throw new IllegalArgumentException("--endpoints must be at least 1");
+      }
+    }
+  }
 
   private final Loop loop;
   private final HollowLogs logs;
@@ -46,7 +51,7 @@ final class HollowNode implements NodeAgent.Listener {
   /** The partitions of which it is the first target. */
   private final BitSet wanted = new BitSet();
 
-  private final ArrayDeque<NewObject> newest = new ArrayDeque<>();
+  private final HollowProofs proofs;
   private final Supplier<Lateness> lateness;
 
   /** The nodes that it sends records to, or null if they are to be found again. */
@@ -63,6 +68,7 @@ final class HollowNode implements NodeAgent.Listener {
       NodeProfile profile,
       HollowLogs logs,
       long partitionBytes,
+      Uploads uploads,
       Supplier<Lateness> lateness) {
     this.lateness = lateness;
     this.logs = logs;
@@ -70,7 +76,11 @@ final class HollowNode implements NodeAgent.Listener {
     this.partitionBytes = partitionBytes;
     // A thousand stand-ins share a disk, so they save no marks.
     agent = new NodeAgent(loop, network, disk, _ -> {}, members, profile, this);
+    proofs = new HollowProofs(loop, agent, uploads.endpoints);
     agent.start();
+    if (uploads.aSecond > 0) {
+      uploadLater(uploads.aSecond);
+    }
     loop.schedule(loop.random().nextLong(REPEAT_NANOS), this::repeat);
     loop.schedule(loop.random().nextLong(Thresholds.WRITE_MARGIN_NANOS), this::complain);
   }
@@ -114,7 +124,12 @@ final class HollowNode implements NodeAgent.Listener {
 
   @Override
   public BucketReport bucket() {
-    return new BucketReport(BucketReport.Usability.USABLE, List.of(), List.copyOf(newest));
+    return proofs.report();
+  }
+
+  @Override
+  public void barrierReply(BarrierReply reply) {
+    proofs.heard(reply);
   }
 
   @Override
@@ -135,18 +150,16 @@ final class HollowNode implements NodeAgent.Listener {
         .toList();
   }
 
-  private void flush(int partition) {
-    String name =
-        "segments/%05d/%016x-%016x".formatted(partition, version, loop.random().nextLong());
-    newest.add(
-        new NewObject(0, partition, name, agent.incarnation(), version, loop.epochMillis(), false));
-    if (newest.size() > NEWEST_OBJECTS) {
-      newest.remove();
-    }
+  private void uploadLater(double aSecond) {
+    loop.schedule(
+        (long) (loop.random().nextExponential() / aSecond * SECONDS.toNanos(1)),
+        () -> {
+          led.stream().findFirst().ifPresent(partition -> proofs.uploaded(partition, version));
+          uploadLater(aSecond);
+        });
   }
 
   private void repeat() {
-    led.stream().findFirst().ifPresent(this::flush);
     led.stream()
         .mapToObj(agent.image()::placement)
         .forEach(placement -> {

@@ -32,6 +32,7 @@ final class BarrierWriter {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long ticket;
   private long doubtedAtNanos;
+  private long repeatAtNanos;
   private boolean asking;
   private @Nullable BarrierOrder obeyed;
   private BarrierRequest.@Nullable Written written;
@@ -68,9 +69,20 @@ final class BarrierWriter {
     return waiter.result;
   }
 
-  /** Call it about ten times a second, since requests and answers may be lost. */
-  void ask() {
+  /**
+   * Call it about ten times a second, since requests and answers may be lost. The leader says by
+   * itself when a request that it has heard is served, so that is repeated only once the leader may
+   * want another writer.
+   */
+  void tick() {
+    if (!waiters.isEmpty() && loop.nowNanos() - repeatAtNanos >= 0) {
+      ask();
+    }
+  }
+
+  private void ask() {
     asking = false;
+    repeatAtNanos = loop.nowNanos();
     if (!waiters.isEmpty()) {
       holder.send(new BarrierRequest(clusterId, asker, check.position(), ticket, written));
     }
@@ -94,6 +106,8 @@ final class BarrierWriter {
     if (order != null && isNew && backoff.isOver() && mayWrite.getAsBoolean()) {
       obey(order);
     }
+    boolean isAtWork = order == null || order.equals(obeyed);
+    repeatAtNanos = loop.nowNanos() + (isAtWork ? BarrierOrder.PATIENCE_NANOS : 0);
   }
 
   /**
@@ -126,6 +140,7 @@ final class BarrierWriter {
                 ask();
               } else {
                 obeyed = null;
+                repeatAtNanos = loop.nowNanos();
                 backoff.pause();
                 giveUpOverdue(failure);
               }

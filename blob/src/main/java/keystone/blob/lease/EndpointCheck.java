@@ -230,7 +230,7 @@ final class EndpointCheck {
         .orElse(completedFuture(Optional.empty()))
         .thenApply(missing -> {
           if (missing.isPresent()
-              && (holder.silenceNanos() > terms.durationNanos()
+              && (holder.newsAgeNanos(position) > terms.durationNanos()
                   || !holder.latestBarrier(position).equals(latest))) {
             throw new BlobException(
                 BlobException.Kind.UNAVAILABLE,

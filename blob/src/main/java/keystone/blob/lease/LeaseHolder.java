@@ -17,6 +17,11 @@ public interface LeaseHolder {
   /** For how long the directory has not answered. */
   long silenceNanos();
 
+  /** How long ago the directory told of an endpoint's latest barrier. */
+  default long newsAgeNanos(int endpoint) {
+    return silenceNanos();
+  }
+
   /** Sends it to the directory's leader. It may be lost. */
   void send(BarrierRequest request);
 

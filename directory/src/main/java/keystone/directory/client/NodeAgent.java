@@ -29,7 +29,6 @@ import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NewLeader;
-import keystone.wire.directory.NewestOfAll;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.NodeUpdate;
@@ -39,7 +38,6 @@ import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Slowness;
-import keystone.wire.directory.UploadBarrier;
 import keystone.wire.directory.Verdict;
 import keystone.wire.directory.Witness;
 import keystone.wire.directory.WrongLevel;
@@ -147,6 +145,7 @@ public final class NodeAgent {
   private final Set<Peer> refusers = new HashSet<>();
   private final MarkFile markFile;
   private final RetentionAges retentionAges;
+  private final EndpointNews endpointNews;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private List<PartitionRequest> requests = new ArrayList<>();
   private List<Complaint> complaints = new ArrayList<>();
@@ -160,9 +159,6 @@ public final class NodeAgent {
   private long version;
   private Mark mark = Mark.NONE;
   private long dataVersion;
-  private NewestOfAll newest = NewestOfAll.UNKNOWN;
-  private List<Integer> faultyEndpoints = List.of();
-  private List<UploadBarrier> barriers = List.of();
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
   private long beats;
@@ -186,6 +182,7 @@ public final class NodeAgent {
     this.disk = disk;
     this.markFile = new MarkFile(loop, disk, diskExecutor);
     this.retentionAges = new RetentionAges(loop);
+    this.endpointNews = new EndpointNews(loop);
     this.profile = profile;
     this.listener = listener;
     this.addressCount = members.size();
@@ -232,19 +229,8 @@ public final class NodeAgent {
     return loop.nowNanos() - heardAtNanos;
   }
 
-  /** As the leader's latest answer gave them. */
-  public NewestOfAll newestOfAll() {
-    return newest;
-  }
-
-  /** Where some node has found something other than the cluster's bucket (B2). */
-  public List<Integer> faultyEndpoints() {
-    return faultyEndpoints;
-  }
-
-  /** Each endpoint's latest upload barrier, as the leader's latest answer gave it. */
-  public List<UploadBarrier> latestBarriers() {
-    return barriers;
+  public EndpointNews endpointNews() {
+    return endpointNews;
   }
 
   /** Sends it at once, and once. */
@@ -376,7 +362,9 @@ public final class NodeAgent {
       return;
     }
     if (tag == BarrierReply.TAG) {
-      listener.barrierReply(BarrierReply.read(body));
+      BarrierReply reply = BarrierReply.read(body);
+      endpointNews.heard(reply.news());
+      listener.barrierReply(reply);
       return;
     }
     answered = true;
@@ -391,9 +379,7 @@ public final class NodeAgent {
       follow(ImageDelta.decode(update.delta()));
       if (incarnation != 0 && !closed) {
         mark = mark.orLater(update.mark());
-        newest = update.newest();
-        faultyEndpoints = update.faultyEndpoints();
-        barriers = update.barriers();
+        endpointNews.answered(update.bucket());
         update.doubted().forEach(listener::doubted);
         update.verdicts().forEach(listener::verdict);
         moveHorizon(update);

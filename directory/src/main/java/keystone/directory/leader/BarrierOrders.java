@@ -1,6 +1,5 @@
 package keystone.directory.leader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import keystone.wire.Peer;
 import keystone.wire.directory.BarrierOrder;
 import keystone.wire.directory.BarrierReply;
 import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.BucketNews;
 import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * each endpoint.
  */
 final class BarrierOrders {
-  /** A writer that takes longer may be stuck, so one more races it. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
-
   /** One that still waits repeats its request many times in this. */
   private static final long FORGET_NANOS = SECONDS.toNanos(2);
 
@@ -59,16 +56,18 @@ final class BarrierOrders {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
+  private final NewestReports newest;
 
-  /** Every node may ask at every endpoint ten times a second, so no request may walk these. */
+  /** Every node may ask at every endpoint several times a second, so no request may walk these. */
   private final Map<Integer, Map<Long, Asker>> askersByEndpoint = new HashMap<>();
 
   private final Map<Integer, Asker> lastOrderedByEndpoint = new HashMap<>();
 
-  BarrierOrders(Loop loop, DirectoryState state, Rounds rounds) {
+  BarrierOrders(Loop loop, DirectoryState state, Rounds rounds, NewestReports newest) {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
+    this.newest = newest;
   }
 
   void request(Peer from, BarrierRequest request) {
@@ -120,7 +119,11 @@ final class BarrierOrders {
     Issued issued = openOrderOf(asker);
     asker.peer.send(
         new BarrierReply(
-            asker.id, asker.servedTicket, asker.barrier, issued == null ? null : issued.order));
+            asker.id,
+            asker.servedTicket,
+            asker.barrier,
+            issued == null ? null : issued.order,
+            issued == null ? BucketNews.NONE : newest.newsOf(asker.endpoint)));
   }
 
   private Issued issue(int endpoint) {
@@ -134,7 +137,7 @@ final class BarrierOrders {
   private boolean isAnotherAtWork(int endpoint) {
     Asker writer = lastOrderedByEndpoint.get(endpoint);
     Issued issued = writer != null && writer.waits() ? openOrderOf(writer) : null;
-    return issued != null && loop.nowNanos() - issued.atNanos < PATIENCE_NANOS;
+    return issued != null && loop.nowNanos() - issued.atNanos < BarrierOrder.PATIENCE_NANOS;
   }
 
   /** An order is void once any upload barrier has followed the one that it names. */

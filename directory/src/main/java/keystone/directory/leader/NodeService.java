@@ -16,6 +16,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.BucketNews;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
@@ -83,7 +84,7 @@ final class NodeService {
     this.logNotes = logNotes;
     bucketReach = new BucketReach(state, rounds);
     newestReports = new NewestReports(state, rounds);
-    barrierOrders = new BarrierOrders(loop, state, rounds);
+    barrierOrders = new BarrierOrders(loop, state, rounds, newestReports);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     settings = new SettingsKeeper(state, rounds);
@@ -120,9 +121,7 @@ final class NodeService {
     detector.heard(node, heartbeat.phase());
     logNotes.heard(heartbeat);
     bucketReach.heard(node, heartbeat.bucket());
-    if (heartbeat.bucket().newest() != null) {
-      newestReports.heard(node, heartbeat.bucket().newest(), heartbeat.runs());
-    }
+    BucketNews news = newestReports.answer(heartbeat, bucketReach.faultyEndpoints());
     if (heartbeat.offer() != null) {
       settings.heard(node, heartbeat.offer());
     }
@@ -137,7 +136,7 @@ final class NodeService {
         take(node, heartbeat, request);
       }
     }
-    send(follower, verdicts);
+    follower.send(deltas, loop.nowNanos(), delta -> update(delta, List.of(), verdicts, news));
     if (heartbeat.wantsCensus()) {
       from.send(
           new SessionCensus(
@@ -266,15 +265,18 @@ final class NodeService {
   }
 
   private NodeUpdate update(byte[] delta, List<Integer> doubted, List<Verdict> verdicts) {
+    return update(delta, doubted, verdicts, newestReports.unasked(bucketReach.faultyEndpoints()));
+  }
+
+  private NodeUpdate update(
+      byte[] delta, List<Integer> doubted, List<Verdict> verdicts, BucketNews news) {
     return new NodeUpdate(
         state.mark(),
         ticks.oldestSnapshot(),
         leader,
         pins(),
         state.history().bounds(state.version()),
-        newestReports.newest(),
-        bucketReach.faultyEndpoints(),
-        state.barriers().all(),
+        news,
         doubted,
         delta,
         verdicts,

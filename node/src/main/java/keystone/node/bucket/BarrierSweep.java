@@ -2,8 +2,10 @@ package keystone.node.bucket;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.lease.Barriers;
@@ -47,7 +49,11 @@ final class BarrierSweep {
       return;
     }
     List<UploadBarrier> ripe = ripening;
-    ripening = agent.latestBarriers();
+    ripening =
+        IntStream.range(0, markers.endpointCount())
+            .mapToObj(agent.endpointNews()::latestBarrier)
+            .flatMap(Optional::stream)
+            .toList();
     ripeAtNanos = now + node.settings().deletionGrace().toNanos();
     boolean inCharge = agent.image().placement(0).primary().node() == agent.node();
     if (inCharge && !ripe.equals(swept) && mayDelete.getAsBoolean()) {

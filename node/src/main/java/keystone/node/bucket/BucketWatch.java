@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.WriteGuard;
@@ -18,6 +19,8 @@ import keystone.blob.lease.Markers;
 import keystone.blob.lease.PacedStore;
 import keystone.blob.lease.Standing;
 import keystone.blob.lease.Standing.Kind;
+import keystone.directory.client.EndpointNews;
+import keystone.directory.client.NewestReport;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
@@ -66,7 +69,8 @@ public final class BucketWatch {
   private final LeaseTerms terms;
   private final UploadCheck uploads;
   private @Nullable Parts parts;
-  private BucketReport report = BucketReport.NONE;
+  private Usability usability = Usability.UNSURE;
+  private List<Integer> faultyEndpoints = List.of();
   private List<Integer> suspected = List.of();
   private String logged = "";
   private long usableSinceNanos;
@@ -115,7 +119,21 @@ public final class BucketWatch {
 
   /** For the next heartbeat. */
   public BucketReport report() {
-    return report;
+    if (parts == null) {
+      return BucketReport.NONE;
+    }
+    EndpointNews news = agent.endpointNews();
+    NewestReport.Unheard unheard = parts.newest.unheard();
+    // These inspect every endpoint, and go by what they find (B12).
+    boolean wantsAll = !parts.lease.wasEverHeld() || parts.renewer.isRenewer();
+    return new BucketReport(
+        usability,
+        faultyEndpoints,
+        unheard.objects(),
+        unheard.revision(),
+        news.toAsk(
+            parts.lease.markers().endpointCount(),
+            wantsAll ? NodeAgent.HEARTBEAT_NANOS : terms.durationNanos() / 2));
   }
 
   /**
@@ -165,7 +183,8 @@ public final class BucketWatch {
     parts.renewer.tick();
     parts.sweep.tick();
     uploads.tick(lease.isHeld());
-    report = new BucketReport(usability(lease), lease.faultyEndpoints(), parts.newest.report());
+    usability = usability(lease);
+    faultyEndpoints = lease.faultyEndpoints();
     String fault = fault().orElse("");
     if (!fault.isEmpty() && !fault.equals(logged)) {
       LOG.error("Flushes, merges and deletes are suspended: {}", fault);
@@ -224,12 +243,13 @@ public final class BucketWatch {
   /** Another node's word only makes this one look, since that node's flags may be at fault. */
   private void followSuspicions(BucketLease lease) {
     long spreadNanos = SECONDS.toNanos(agent.image().nodes().size()) / INSPECTIONS_A_SECOND;
-    for (int endpoint : agent.faultyEndpoints()) {
+    List<Integer> faulty = agent.endpointNews().faultyEndpoints();
+    for (int endpoint : faulty) {
       if (!suspected.contains(endpoint) && endpoint < lease.markers().endpointCount()) {
         loop.schedule(loop.random().nextLong(spreadNanos), () -> lease.suspect(endpoint));
       }
     }
-    suspected = agent.faultyEndpoints();
+    suspected = faulty;
   }
 
   /**
@@ -269,6 +289,11 @@ public final class BucketWatch {
     }
 
     @Override
+    public long newsAgeNanos(int endpoint) {
+      return agent.endpointNews().ageNanos(endpoint);
+    }
+
+    @Override
     public void send(BarrierRequest request) {
       agent.askForBarrier(request);
     }
@@ -280,12 +305,14 @@ public final class BucketWatch {
 
     @Override
     public Optional<UploadBarrier> latestBarrier(int endpoint) {
-      return agent.latestBarriers().stream().filter(at -> at.endpoint() == endpoint).findAny();
+      return agent.endpointNews().latestBarrier(endpoint);
     }
 
     @Override
     public boolean knowsNewestObjects() {
-      return parts().lease.wasEverHeld() || agent.newestOfAll().complete();
+      return parts().lease.wasEverHeld()
+          || IntStream.range(0, parts().lease.markers().endpointCount())
+              .allMatch(endpoint -> agent.endpointNews().of(endpoint).complete());
     }
 
     @Override

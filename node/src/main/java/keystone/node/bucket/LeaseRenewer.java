@@ -86,6 +86,10 @@ final class LeaseRenewer {
     }
   }
 
+  boolean isRenewer() {
+    return office().targets().contains(agent.node());
+  }
+
   /** Its place among the renewers that are alive, or -1. */
   private int rank() {
     return office().targets().stream()

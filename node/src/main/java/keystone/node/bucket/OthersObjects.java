@@ -12,10 +12,10 @@ import keystone.blob.BlobException;
 import keystone.blob.lease.PacedStore;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
-import keystone.wire.directory.NewestOfAll;
+import keystone.wire.directory.BucketNews;
 
 /**
- * Looks for the newest objects of the whole cluster, as the leader names them (B2). One that is
+ * Looks for the newest objects of the whole cluster, as the leader names them (B12). One that is
  * missing stays an objection until it is back, or until a list for which every live node has been
  * heard leaves it out. Call it on the node's loop only.
  */
@@ -43,7 +43,8 @@ final class OthersObjects {
   Stream<CompletableFuture<Void>> probeAllBut(List<String> own, int endpoint, PacedStore store) {
     forgetWithdrawn();
     own.forEach(missing::remove);
-    return Stream.concat(missing.stream(), agent.newestOfAll().names().stream().filter(counts))
+    return Stream.concat(
+            missing.stream(), agent.endpointNews().of(endpoint).names().stream().filter(counts))
         .filter(name -> endpointOf.applyAsInt(name) == endpoint && !own.contains(name))
         .distinct()
         .toList()
@@ -60,7 +61,8 @@ final class OthersObjects {
   private void note(String name, boolean present) {
     if (present) {
       missing.remove(name);
-    } else if (agent.silenceNanos() <= node.settings().bucketLease().toNanos()) {
+    } else if (agent.endpointNews().ageNanos(endpointOf.applyAsInt(name))
+        <= node.settings().bucketLease().toNanos()) {
       missing.add(name);
     } else if (!missing.contains(name)) {
       throw new BlobException(
@@ -70,8 +72,9 @@ final class OthersObjects {
   }
 
   private void forgetWithdrawn() {
-    NewestOfAll newest = agent.newestOfAll();
-    missing.removeIf(
-        name -> !counts.test(name) || (newest.complete() && !newest.names().contains(name)));
+    missing.removeIf(name -> {
+      BucketNews news = agent.endpointNews().of(endpointOf.applyAsInt(name));
+      return !counts.test(name) || (news.complete() && !news.names().contains(name));
+    });
   }
 }

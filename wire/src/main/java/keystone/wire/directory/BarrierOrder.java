@@ -1,5 +1,7 @@
 package keystone.wire.directory;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param latest the upload barrier that the bucket must hold, unless this owner epoch has had none
  */
 public record BarrierOrder(long id, int endpoint, int ownerEpoch, @Nullable UploadBarrier latest) {
+  /** A writer that takes longer may be stuck, so the next to ask is ordered to race it. */
+  public static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
+
   /** One attempt at it. */
   public UploadBarrier next(long nonce) {
     return new UploadBarrier(endpoint, ownerEpoch, latest == null ? 1 : latest.number() + 1, nonce);
