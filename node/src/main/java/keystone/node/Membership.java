@@ -35,6 +35,13 @@ final class Membership {
   private final Joiners joiners;
   private final BitSet orphaned = new BitSet();
   private final BitSet standbys = new BitSet();
+
+  /** Those whose in-sync sets name an earlier process of this node. Only they can be orphaned. */
+  private final BitSet ofEarlierProcess = new BitSet();
+
+  /** Those that it leads as a standby, which it stays only while the first target lives. */
+  private final BitSet stoodIn = new BitSet();
+
   private final Map<Integer, PartitionRequest.ReportHistory> histories = new HashMap<>();
   private long ticks;
 
@@ -55,13 +62,16 @@ final class Membership {
       follow(image.placement(partition));
     }
     node.replicas().setProcess(image.node(agent.node()).process());
-    if (previous.nodes().equals(image.nodes())) {
-      for (int partition : changedPartitions) {
+    for (int partition : changedPartitions) {
+      checkOrphaned(image, image.placement(partition));
+    }
+    if (!previous.nodes().equals(image.nodes())) {
+      for (int partition : ofEarlierProcess.stream().toArray()) {
         checkOrphaned(image, image.placement(partition));
       }
-    } else {
-      image.placements().forEach(placement -> checkOrphaned(image, placement));
-      primaries.forEach(primary -> tellStoreItsPart(image.placement(primary.partition())));
+      for (int partition : stoodIn.stream().toArray()) {
+        tellStoreItsPart(image.placement(partition));
+      }
     }
     node.wal().syncLater();
   }
@@ -101,6 +111,7 @@ final class Membership {
   private void follow(Placement placement) {
     Replica replica = node.replicas().get(placement.partition());
     joiners.placementSeen(placement, agent.node());
+    node.replicas().agendas().changed(placement.partition());
     node.store().pin(placement.partition(), placement.pinned() && placement.involves(agent.node()));
     tellStoreItsPart(placement);
     if (placement.epoch() < replica.promisedEpoch()) {
@@ -135,12 +146,13 @@ final class Membership {
     boolean standsIn = standbys.get(partition) && agent.image().node(first).alive();
     standbys.set(partition, first != agent.node() && (!leads || standsIn));
     node.store().setStandby(partition, standbys.get(partition));
+    stoodIn.set(partition, leads && standbys.get(partition));
     CopyId successor = placement.successor();
     // The second target is next in line before it has joined, and again after a move of the first.
     boolean next =
         (successor != null && successor.node() == agent.node())
             || placement.targets().indexOf(agent.node()) == 1;
-    node.store().setSuccessor(partition, next || (leads && standbys.get(partition)));
+    node.store().setSuccessor(partition, next || stoodIn.get(partition));
   }
 
   /**
@@ -159,10 +171,9 @@ final class Membership {
 
   private void checkOrphaned(ClusterImage image, Placement placement) {
     CopyId mine = placement.copyOn(agent.node());
-    boolean now =
-        mine != null
-            && mine.incarnation() != agent.incarnation()
-            && image.liveCopies(placement) == 0;
+    boolean earlier = mine != null && mine.incarnation() != agent.incarnation();
+    ofEarlierProcess.set(placement.partition(), earlier);
+    boolean now = earlier && image.liveCopies(placement) == 0;
     if (now && !orphaned.get(placement.partition())) {
       report(placement);
     }

@@ -17,9 +17,6 @@ final class PartitionWeights {
   /** Reads and writes of vertices a second, on each node. */
   private static final double BUSY_HEAT = 50_000;
 
-  /** The share of each report in a partition's heat, so that a brief hot spot counts for little. */
-  private static final double HEAT_SMOOTHING = 0.1;
-
   private boolean complete;
   private int[] reports = new int[0];
   private long[] sizesBytes = new long[0];
@@ -32,7 +29,7 @@ final class PartitionWeights {
     int partition = load.partition();
     sizesBytes[partition] = load.sizeBytes();
     // The first reports are averaged, or a new leader would find everything cool for a minute.
-    double share = Math.max(HEAT_SMOOTHING, 1.0 / ++reports[partition]);
+    double share = Math.max(PartitionRequest.ReportLoad.HEAT_SMOOTHING, 1.0 / ++reports[partition]);
     heats[partition] += share * (load.heat() - heats[partition]);
   }
 

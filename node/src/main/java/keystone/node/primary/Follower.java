@@ -100,8 +100,20 @@ final class Follower {
   boolean tick(Copy copy) {
     boolean behind = durableIndex < copy.log().lastIndex();
     stalledTicks = behind ? stalledTicks + 1 : 0;
-    long toTell = Math.min(copy.replicatedIndex(), copy.latestManifestIndex());
-    probeDue |= stalledTicks > 1 || cold || toldReplicatedIndex < toTell;
+    probeDue |= stalledTicks > 1 || cold || lacksWordOfManifest(copy);
     return probeDue;
+  }
+
+  /** Whether a tick would do nothing. */
+  boolean isAtRest(Copy copy) {
+    return durableIndex >= copy.log().lastIndex()
+        && stalledTicks == 0
+        && !probeDue
+        && !cold
+        && !lacksWordOfManifest(copy);
+  }
+
+  private boolean lacksWordOfManifest(Copy copy) {
+    return toldReplicatedIndex < Math.min(copy.replicatedIndex(), copy.latestManifestIndex());
   }
 }

@@ -37,7 +37,9 @@ final class Joins {
     clientsWrite = true;
   }
 
-  /** Forgets who is waiting for room, before every primary is considered again. */
+  /**
+   * Forgets who is waiting for room, before each primary that is not at rest is considered again.
+   */
   void beginTick() {
     int paced = Math.max(LEAST_STARTS_A_TICK, node.image().partitionCount() / TICKS_A_REPAIR);
     startsLeft = clientsWrite ? paced : Integer.MAX_VALUE;

@@ -1,6 +1,9 @@
 package keystone.node.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -10,6 +13,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.node.log.RecordKind;
 import keystone.node.log.Records;
+import keystone.node.replica.Agenda;
 import keystone.node.replica.MemoryPressure;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
@@ -43,6 +47,8 @@ public final class Primaries {
   private final Removals removals = new Removals(this);
   private final WriteRoom room = new WriteRoom();
   private final Runnable round = this::round;
+  private final Agenda agenda;
+  private final BitSet led = new BitSet();
   // A pass that only loads each partition's state lets the cache misses of a batch overlap.
   private final long[] touched = new long[1];
   private @Nullable Primary[] byPartition = new Primary[0];
@@ -50,6 +56,8 @@ public final class Primaries {
   private List<Primary> inRound = new ArrayList<>();
 
   private boolean roundDue;
+  private long ticks;
+  private boolean ownDiskStalled;
   private ByteWriter body = new ByteWriter();
   private ByteWriter record = new ByteWriter();
 
@@ -57,6 +65,7 @@ public final class Primaries {
     this.parts = parts;
     this.agent = agent;
     this.complaints = new Complaints(this, parts);
+    this.agenda = parts.replicas().agendas().add("replication", this::dueAt);
     this.peers = new Peers(parts.loop(), network, complaints.monitor(), this::receive);
   }
 
@@ -66,11 +75,35 @@ public final class Primaries {
   }
 
   public void forEach(Consumer<Primary> action) {
-    for (Primary primary : byPartition) {
-      if (primary != null) {
-        action.accept(primary);
-      }
+    for (int at = led.nextSetBit(0); at >= 0; at = led.nextSetBit(at + 1)) {
+      action.accept(inOffice(at));
     }
+  }
+
+  /** The primary for a partition that this node is known to lead. */
+  public Primary inOffice(int partition) {
+    return requireNonNull(byPartition[partition]);
+  }
+
+  public int count() {
+    return led.cardinality();
+  }
+
+  /**
+   * The first partition after this one that the node leads, going round, or -1 if it leads none.
+   */
+  public int after(int partition) {
+    int next = led.nextSetBit(partition + 1);
+    return next >= 0 ? next : led.nextSetBit(0);
+  }
+
+  /** No log that is this short is asked for by this node or any other. */
+  public int leastFlushAboveBytes() {
+    int least = pressure().flushAboveBytes();
+    for (PeerNode peer : peers.all()) {
+      least = Math.min(least, peer.flushAboveBytes());
+    }
+    return least;
   }
 
   public void swappedOut(int partition) {
@@ -107,6 +140,8 @@ public final class Primaries {
     } else {
       leaveOffice(replica.partition());
       byPartition[replica.partition()] = new Primary(this, replica, placement);
+      led.set(replica.partition());
+      replica.setLed(true);
     }
   }
 
@@ -114,6 +149,8 @@ public final class Primaries {
     Primary primary = get(partition);
     if (primary != null) {
       byPartition[partition] = null;
+      led.clear(partition);
+      parts.replicas().get(partition).setLed(false);
       primary.leaveOffice();
     }
   }
@@ -146,28 +183,37 @@ public final class Primaries {
     complaints.tick(lateNanos);
 
     joins.beginTick();
-    long ledBytes = 0;
-    for (Primary primary : byPartition) {
-      if (primary != null) {
-        touched[0] += primary.touch();
-        ledBytes += parts.replicas().get(primary.partition()).unflushedBytes();
-      }
-    }
-    for (Primary primary : byPartition) {
-      if (primary != null) {
-        primary.tick();
-        removals.check(primary);
-        joins.consider(primary);
-      }
+    ticks++;
+    ownDiskStalled = removals.isOwnDiskStalled();
+    agenda.dependOn(List.of(image().nodes(), ownDiskStalled));
+    for (int partition : agenda.due()) {
+      Primary primary = inOffice(partition);
+      primary.tick();
+      removals.check(primary);
+      joins.consider(primary);
     }
     // Which copies have been swapped out is chance, so each counts as if all were alike.
-    room.tick((long) ((double) ledBytes * parts.pressure().shareOnHeap()));
+    room.tick((long) ((double) parts.replicas().ledBytes() * parts.pressure().shareOnHeap()));
     for (int node = 0; node < peers.all().size(); node++) {
       if (image().node(node).alive()) {
         peers.ofNode(node).poll();
       }
     }
     requestRound();
+  }
+
+  private long dueAt(int partition) {
+    Primary primary = get(partition);
+    return Agenda.nowIf(primary != null && (ownDiskStalled || !primary.isAtRest()));
+  }
+
+  long ticks() {
+    return ticks;
+  }
+
+  /** Its followers or its join have changed, which nothing but this tick cares about. */
+  void wake(Primary primary) {
+    agenda.wake(primary.partition());
   }
 
   void queue(Primary primary) {

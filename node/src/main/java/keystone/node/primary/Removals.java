@@ -18,7 +18,7 @@ record Removals(Primaries node) {
 
   void check(Primary primary) {
     List<Follower> backups = primary.backups();
-    boolean ownDiskStalled = node.disk().owesAnswer() && node.disk().delayNanos() > stalledNanos();
+    boolean ownDiskStalled = isOwnDiskStalled();
     // If the backups' disks are as slow as its own, no change would gain anything.
     boolean ownFault =
         ownDiskStalled ? noBackupOwes(backups) : allBackupsStalled(primary) && !hasJoiner(primary);
@@ -42,6 +42,10 @@ record Removals(Primaries node) {
                 new PartitionRequest.RemoveCopy(primary.partition(), primary.epoch(), worst.id()));
       }
     }
+  }
+
+  boolean isOwnDiskStalled() {
+    return node.disk().owesAnswer() && node.disk().delayNanos() > stalledNanos();
   }
 
   boolean allBackupsStalled(Primary primary) {

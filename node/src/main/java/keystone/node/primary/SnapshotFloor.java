@@ -26,6 +26,11 @@ public final class SnapshotFloor {
     flushed.forgetThrough(version);
   }
 
+  /** Whether it still admits snapshots from before the last flush. */
+  public boolean isBelowManifest() {
+    return version < copy.data().manifest().version();
+  }
+
   /** Call it just before a manifest takes effect. */
   public void beforeFlushTo(long manifestVersion) {
     if (manifestVersion > Math.max(version, copy.data().manifest().version())) {

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Map;
 import keystone.directory.client.NodeAgent;
 import keystone.model.TransactionId;
-import keystone.node.replica.NodeSettings;
+import keystone.node.replica.Agenda;
+import keystone.node.replica.NodeParts;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Verdict;
 
@@ -21,6 +22,7 @@ public final class Stragglers {
   private final Primaries primaries;
   private final NodeAgent agent;
   private final Sweeper sweeper;
+  private final Agenda agenda;
   private final long inquireAfterNanos;
   private final long abortAfterNanos;
   private Map<Long, Integer> ticksExpired = Map.of();
@@ -32,12 +34,13 @@ public final class Stragglers {
     void request(Primary primary, long session, Runnable onSwept);
   }
 
-  public Stragglers(Primaries primaries, NodeAgent agent, NodeSettings settings, Sweeper sweeper) {
+  public Stragglers(Primaries primaries, NodeAgent agent, NodeParts node, Sweeper sweeper) {
+    this.agenda = node.replicas().agendas().add("inquiries", this::dueAt);
     this.sweeper = sweeper;
     this.primaries = primaries;
     this.agent = agent;
-    this.inquireAfterNanos = settings.inquireAfter().toNanos();
-    this.abortAfterNanos = settings.abortAfter().toNanos();
+    this.inquireAfterNanos = node.settings().inquireAfter().toNanos();
+    this.abortAfterNanos = node.settings().abortAfter().toNanos();
   }
 
   public void tick(long tickNanos) {
@@ -47,7 +50,9 @@ public final class Stragglers {
     ticksExpired = counted;
     if (++ticks % INQUIRE_EVERY_TICKS == 0 || counted.containsValue(0)) {
       inquiriesLeft = MAX_INQUIRIES_A_TICK;
-      primaries.forEach(primary -> inquire(primary, INQUIRE_EVERY_TICKS * tickNanos));
+      for (int partition : agenda.due()) {
+        inquire(primaries.inOffice(partition), INQUIRE_EVERY_TICKS * tickNanos);
+      }
     }
     for (long session : expired) {
       if (counted.getOrDefault(session, 0) % CONFIRM_EVERY_TICKS == 2) {
@@ -66,8 +71,13 @@ public final class Stragglers {
     }
   }
 
+  private long dueAt(int partition) {
+    Primary primary = primaries.get(partition);
+    return Agenda.nowIf(primary != null && !primary.copy().pending().isEmpty());
+  }
+
   private void inquire(Primary primary, long elapsedNanos) {
-    if (primary.copy().pending().isEmpty() || !primary.mayAct()) {
+    if (!primary.mayAct()) {
       return;
     }
     primary

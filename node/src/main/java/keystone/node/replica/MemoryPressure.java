@@ -14,9 +14,6 @@ import keystone.wire.storage.Room;
  * Call it on the node's loop.
  */
 public final class MemoryPressure {
-  /** A log this short holds no write, only the starts of terms. */
-  private static final int IDLE_LOG_BYTES = 16;
-
   /** Busy writers fill about this much while the first flushes are on their way. */
   private static final long FLUSH_LEAD_BYTES = 8 << 20;
 
@@ -31,7 +28,7 @@ public final class MemoryPressure {
   private final long swapAboveBytes;
   private final IntArrayList logs = new IntArrayList();
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
-  private long logBytes;
+
   private int wantTicks;
   private long awaitedBytes;
   private int awaitedTicks;
@@ -43,20 +40,15 @@ public final class MemoryPressure {
     swapAboveBytes = settings.swap().aboveBytes();
   }
 
-  /** Looks at every copy, so call it a few times a second. */
+  /** Call it on every tick. Under pressure, it looks at each log that holds writes. */
   public void update() {
-    logs.clear();
-    long writtenBytes = 0;
-    logBytes = 0;
-    for (Replica replica : replicas.all()) {
-      logBytes += replica.logBytes();
-      if (replica.flushableBytes() > IDLE_LOG_BYTES) {
-        writtenBytes += replica.flushableBytes();
-        logs.add(replica.flushableBytes());
-      }
-    }
     long excessBytes = unflushedBytes() - budgetBytes / 8 * 3;
-    if (logs.isEmpty() || (excessBytes <= 0 && !isRoomWanted())) {
+    logs.clear();
+    if (excessBytes > 0 || isRoomWanted()) {
+      replicas.written().forEach(replica -> logs.add(replica.flushableBytes()));
+    }
+    long writtenBytes = logs.intStream().asLongStream().sum();
+    if (logs.isEmpty()) {
       flushAboveBytes = AppendReply.NO_PRESSURE;
     } else if (isRoomWanted() || isHigh()) {
       flushAboveBytes = (int) (writtenBytes / logs.size()) - 1;
@@ -152,10 +144,5 @@ public final class MemoryPressure {
 
   public boolean isFull() {
     return replicas.memoryBytes() > budgetBytes;
-  }
-
-  /** The size of all logs, as of the last update. */
-  public long logBytes() {
-    return logBytes;
   }
 }

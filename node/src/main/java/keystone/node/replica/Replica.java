@@ -32,7 +32,9 @@ public final class Replica {
   private int flushableBytes;
   private boolean hasUninstalled;
   private long manifestIndex;
+  private boolean led;
   private int reads;
+  private volatile boolean readsAnnounced;
   private volatile @Nullable Served served;
 
   /** Read as one, so that a serial is never paired with another copy's data (R2). */
@@ -58,6 +60,11 @@ public final class Replica {
   /** Any thread may call. The count is only an estimate, so a lost update does no harm. */
   public void countReads(int count) {
     reads += count;
+    announceReads();
+  }
+
+  public boolean hasReads() {
+    return reads != 0;
   }
 
   /** Returns the reads counted since the last call. */
@@ -106,8 +113,20 @@ public final class Replica {
     return logBytes;
   }
 
-  int flushableBytes() {
+  public int flushableBytes() {
     return flushableBytes;
+  }
+
+  boolean isLed() {
+    return led;
+  }
+
+  /** Says whether this node is the partition's primary. */
+  public void setLed(boolean isLed) {
+    node.addToTotals(this, -1);
+    led = isLed;
+    node.addToTotals(this, 1);
+    node.changed(this);
   }
 
   /** The copy of a replica that is known to have one. */
@@ -120,6 +139,7 @@ public final class Replica {
 
   /** Says that the copy's records through an index are on every in-sync replica. */
   public void noteReplicated(long index) {
+    node.agendas().changed(partition);
     if (heldCopy().noteReplicated(index)) {
       node.installable(this);
     }
@@ -154,7 +174,9 @@ public final class Replica {
 
   /** Starts a copy of a whole log. Either {@link #adopt} it, or close its data. */
   public Copy newCopy(PartitionLog log) {
-    return new Copy(node.newData(partition), log);
+    Partition data = node.newData(partition);
+    data.onHiddenRowsRead(this::announceReads);
+    return new Copy(data, log);
   }
 
   /** Replaces any copy with a new one, and applies what is left of its log. */
@@ -193,6 +215,7 @@ public final class Replica {
               .formatted(partition, index, held.replicatedIndex()));
     }
     held.truncateAfter(index);
+    node.agendas().changed(partition);
   }
 
   /** Switches to a replicated manifest. If that cuts the log short, it is saved afresh. */
@@ -229,7 +252,7 @@ public final class Replica {
     }
     Copy old = copy;
     copy = next;
-    node.copyReplaced();
+    node.copyReplaced(this);
     publish();
     account();
     if (old != null) {
@@ -237,19 +260,31 @@ public final class Replica {
     }
   }
 
+  /** Any thread may call. */
+  private void announceReads() {
+    if (!readsAnnounced) {
+      readsAnnounced = true;
+      node.agendas().changedByRead(this);
+    }
+  }
+
+  void readsDelivered() {
+    readsAnnounced = false;
+  }
+
   private void publish() {
     served = copy == null ? null : new Served(serial, copy.data());
   }
 
   void account() {
-    long now = copy == null ? 0 : copy.memoryBytes();
-    long swappedNow = copy == null ? 0 : copy.swappedBytes();
-    node.addBytes(now - memoryBytes, swappedNow - swappedBytes);
-    memoryBytes = now;
-    swappedBytes = swappedNow;
+    node.addToTotals(this, -1);
+    memoryBytes = copy == null ? 0 : copy.memoryBytes();
+    swappedBytes = copy == null ? 0 : copy.swappedBytes();
     logBytes = copy == null ? 0 : copy.log().sizeBytes();
     flushableBytes = copy == null ? 0 : copy.flushableBytes();
     hasUninstalled = copy != null && !copy.uninstalled().isEmpty();
+    node.addToTotals(this, 1);
+    node.changed(this);
     if (copy != null && copy.latestManifestIndex() != manifestIndex) {
       manifestIndex = copy.latestManifestIndex();
       node.manifestChanged();

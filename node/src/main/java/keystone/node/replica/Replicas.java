@@ -1,8 +1,10 @@
 package keystone.node.replica;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import keystone.node.log.LogEntries;
 import keystone.store.Store;
 import keystone.store.partition.Partition;
@@ -13,13 +15,21 @@ import org.jspecify.annotations.Nullable;
  * #count}, {@link #find} and {@link #process} may be called off the node's loop.
  */
 public final class Replicas {
+  /** A log this short holds no write, only the starts of terms. */
+  public static final int IDLE_LOG_BYTES = 16;
+
   private final LogEntries entries;
   private final Store store;
+  private final Agendas agendas = new Agendas(this);
+  private final BitSet held = new BitSet();
+  private final BitSet written = new BitSet();
   private volatile Replica[] slots = {};
   private volatile long process;
   private @Nullable List<Replica> holding;
   private long memoryBytes;
   private long swappedBytes;
+  private long logBytes;
+  private long ledBytes;
   private long manifestChanges;
   private Consumer<Replica> installer = _ -> {};
 
@@ -70,9 +80,18 @@ public final class Replicas {
   /** Those that hold a copy now, in order. In a wide cluster they are few among the slots. */
   public List<Replica> all() {
     if (holding == null) {
-      holding = Arrays.stream(slots).filter(replica -> replica.copy() != null).toList();
+      holding = held.stream().mapToObj(this::get).toList();
     }
     return holding;
+  }
+
+  /** Those whose logs hold writes, in order. */
+  public Stream<Replica> written() {
+    return written.stream().mapToObj(this::get);
+  }
+
+  public Agendas agendas() {
+    return agendas;
   }
 
   /** The number by which messages name this process, or 0 before it has its placements. */
@@ -96,6 +115,16 @@ public final class Replicas {
   /** What logs and unflushed changes take of the heap. */
   public long memoryBytes() {
     return memoryBytes;
+  }
+
+  /** The size of all logs. */
+  public long logBytes() {
+    return logBytes;
+  }
+
+  /** What the unflushed writes of the partitions that this node leads take, swapped out or not. */
+  public long ledBytes() {
+    return ledBytes;
   }
 
   public long swappedBytes() {
@@ -128,13 +157,26 @@ public final class Replicas {
     return store.newPartition(partition, slots.length);
   }
 
-  void copyReplaced() {
+  BitSet held() {
+    return held;
+  }
+
+  void copyReplaced(Replica replica) {
+    held.set(replica.partition(), replica.copy() != null);
     holding = null;
     manifestChanged();
   }
 
-  void addBytes(long onHeap, long swapped) {
-    memoryBytes += onHeap;
-    swappedBytes += swapped;
+  /** Adds a replica's figures to the node's totals, or with a sign of -1 takes them out. */
+  void addToTotals(Replica replica, int sign) {
+    memoryBytes += sign * replica.memoryBytes();
+    swappedBytes += sign * (replica.unflushedBytes() - replica.memoryBytes());
+    logBytes += (long) sign * replica.logBytes();
+    ledBytes += replica.isLed() ? sign * replica.unflushedBytes() : 0;
+  }
+
+  void changed(Replica replica) {
+    written.set(replica.partition(), replica.flushableBytes() > IDLE_LOG_BYTES);
+    agendas.changed(replica.partition());
   }
 }

@@ -1,33 +1,52 @@
 package keystone.node.upkeep;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
+import keystone.node.replica.Agenda;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.locate.LocatorSpace;
+import keystone.store.manifest.Manifest;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
 import keystone.wire.directory.PartitionRequest;
 
 /**
- * Tells the directory, about once a second, which partitions have built an index that is not yet
- * ready. Each new primary finds what is left of a backfill from the manifest and the catalog, so
- * nothing about it has to survive a restart or a move. Call it on the node's loop only.
+ * Tells the directory which partitions have built an index that is not yet ready. It tells each new
+ * leader, and repeats itself at doubling intervals in case a report is lost. Each new primary finds
+ * what is left of a backfill from the manifest and the catalog, so nothing about it has to survive
+ * a restart or a move. Call it on the node's loop only.
  */
 public final class IndexReports {
-  private static final int PERIOD_TICKS = 10;
+  private static final int FIRST_REPEAT_TICKS = 10;
 
   private final Loop loop;
   private final LocatorSpace space;
   private final Primaries primaries;
   private final NodeAgent agent;
-  private int slice;
+  private final Agenda agenda;
+  private final Map<Integer, Told> told = new HashMap<>();
+  private Audience audience = new Audience(0, List.of());
+  private long leader;
+  private long ticks;
+
+  /** Who is told, and of which indexes. */
+  private record Audience(long leader, List<Integer> indexes) {}
+
+  /** What a partition's last reports, if it had any, were made from. */
+  private record Told(long epoch, Manifest manifest, long firstTick, long againTick) {
+    boolean isOf(Primary primary) {
+      return epoch == primary.epoch() && manifest.equals(primary.copy().data().manifest());
+    }
+  }
 
   public IndexReports(NodeParts parts, Primaries primaries, NodeAgent agent) {
     loop = parts.loop();
@@ -35,23 +54,42 @@ public final class IndexReports {
 
     this.primaries = primaries;
     this.agent = agent;
+    agenda = parts.replicas().agendas().add("index reports", this::dueAt);
+  }
+
+  /** Takes the number of the directory's leader. */
+  public void heard(long newLeader) {
+    leader = newLeader;
   }
 
   public void tick() {
     Catalog catalog = agent.image().catalog();
     List<Index> building = catalog.indexes().stream().filter(at -> !at.ready()).toList();
-    slice = (slice + 1) % PERIOD_TICKS;
-    int count = building.isEmpty() ? 0 : agent.image().partitionCount();
-    for (int partition = slice; partition < count; partition += PERIOD_TICKS) {
-      Primary primary = primaries.get(partition);
-      if (primary != null && primary.isEstablished()) {
-        for (Index index : building) {
-          if (isBuilt(primary.copy().data(), index)) {
-            report(primary.copy().data(), primary.epoch(), index);
-          }
-        }
-      }
+    Audience now = new Audience(leader, building.stream().map(Index::id).toList());
+    if (!now.equals(audience)) {
+      audience = now;
+      told.clear();
     }
+    agenda.dependOn(audience);
+    for (int partition : agenda.due(++ticks)) {
+      Primary primary = primaries.inOffice(partition);
+      Partition data = primary.copy().data();
+      List<Index> built = building.stream().filter(index -> isBuilt(data, index)).toList();
+      built.forEach(index -> report(data, primary.epoch(), index));
+      Told last = told.get(partition);
+      long first = last != null && last.isOf(primary) ? last.firstTick : ticks;
+      long again = built.isEmpty() ? Agenda.NEVER : ticks + (ticks - first) + FIRST_REPEAT_TICKS;
+      told.put(partition, new Told(primary.epoch(), data.manifest(), first, again));
+    }
+  }
+
+  private long dueAt(int partition) {
+    Primary primary = primaries.get(partition);
+    if (audience.indexes.isEmpty() || primary == null || !primary.isEstablished()) {
+      return Agenda.NEVER;
+    }
+    Told last = told.get(partition);
+    return last != null && last.isOf(primary) ? last.againTick : Agenda.NOW;
   }
 
   /** A sample that cannot be read must not hold the index up. */

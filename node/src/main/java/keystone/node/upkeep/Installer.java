@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.primary.SnapshotFloor;
+import keystone.node.replica.Agenda;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
@@ -28,6 +29,7 @@ public final class Installer {
   private final FlushHorizon horizon;
   private final BooleanSupplier bucketOutOfReach;
   private final long maxWarmingNanos;
+  private final Agenda agenda;
 
   /** It spares most flushes a look at every primary. */
   private long floorBytesAtMost;
@@ -58,6 +60,7 @@ public final class Installer {
     this.node = node;
     this.primaries = primaries;
     this.garbage = garbage;
+    this.agenda = node.replicas().agendas().add("the installer", this::dueAt);
     this.maxWarmingNanos = node.settings().deletionGrace().toNanos() / 4;
     // Writers may be waiting for the room that a flush frees.
     node.replicas().onInstallable(this::warmIfDue);
@@ -65,8 +68,9 @@ public final class Installer {
 
   public void tick() {
     warming.int2ObjectEntrySet().removeIf(entry -> isStale(entry.getIntKey(), entry.getValue()));
-    for (Replica replica : node.replicas().all()) {
-      Primary primary = primaries.get(replica.partition());
+    for (int partition : agenda.due()) {
+      Replica replica = node.replicas().get(partition);
+      Primary primary = primaries.get(partition);
       if (primary != null) {
         long flushed = primary.copy().data().manifest().version();
         primary.floor().raise(Math.min(flushed, horizon.reach(false)));
@@ -76,6 +80,13 @@ public final class Installer {
         warmIfDue(replica);
       }
     }
+  }
+
+  private long dueAt(int partition) {
+    Primary primary = primaries.get(partition);
+    return Agenda.nowIf(
+        node.replicas().get(partition).hasUninstalled()
+            || (primary != null && primary.floor().isBelowManifest()));
   }
 
   private void warmIfDue(Replica replica) {

@@ -3,6 +3,7 @@ package keystone.node.upkeep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
@@ -11,8 +12,10 @@ import keystone.node.bucket.BucketWatch;
 import keystone.node.history.Spills;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
+import keystone.node.replica.Agenda;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
+import keystone.node.replica.Replica;
 import keystone.store.job.JobKind;
 import keystone.wire.storage.AppendReply;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,12 @@ public final class Jobs {
   private final RunningJobs running = new RunningJobs();
   private final FlushBacklog turns = new FlushBacklog();
   private final Sweeps sweeps;
+  private final PlanBasis basis = new PlanBasis();
+  private final Agenda agenda;
+
+  /** Its clock is the start of the history. */
+  private final Agenda keptImports;
+
   private long ticks;
   private long flushThrough;
   private long flushCount;
@@ -80,6 +89,8 @@ public final class Jobs {
     this.primaries = primaries;
 
     this.bucket = bucket;
+    agenda = node.replicas().agendas().add("jobs", this::dueAtNanos);
+    keptImports = node.replicas().agendas().add("kept imports", this::firstKeptImport);
     this.sweeps = new Sweeps(node, agent, garbage, running, spills::bounds);
     runner = new JobRunner(node, garbage, bucket, running, sweeps);
     queues =
@@ -97,7 +108,7 @@ public final class Jobs {
   /** Has every partition flushed through a version, and looks again for merges that are due. */
   void flushThrough(long version) {
     flushThrough = Math.max(flushThrough, version);
-    Stream.of(terms).flatMap(Stream::ofNullable).forEach(term -> term.settled.clear());
+    basis.planAgain();
   }
 
   RunningJobs running() {
@@ -133,19 +144,20 @@ public final class Jobs {
         flushCount < REHEARSALS
             && ++ticks % TICKS_A_REHEARSAL == 0
             && node.pressure().usedShare() > REHEARSE_ABOVE_SHARE;
-    Term longest = null;
-    int led = 0;
+    int led = primaries.count();
     boolean stalled = false;
     int flushes = 0;
     long flushingBytes = 0;
     List<Term> ready = new ArrayList<>();
-    for (int partition = 0; partition < terms.length; partition++) {
+    for (int partition : keptImports.due(spills.bounds().start())) {
+      spills.releaseImports(primaries.inOffice(partition));
+    }
+    for (int partition : dueTerms(now)) {
       Term term = termOf(partition, now);
       if (term == null) {
         continue;
       }
-      led++;
-      term.review(catalog());
+      term.review(now);
       pins.releaseEnded(term.primary);
       boolean heldUp = !bucketLeased || !term.failures(JobKind.FLUSH).mayStart(now);
       term.owedFlushTicks =
@@ -157,22 +169,17 @@ public final class Jobs {
               ? Math.max(term.heldBackTicks, term.owedFlushTicks)
               : 0;
       stalled = stalled || term.owedFlushTicks > STALLED_FLUSH_TICKS;
-      spills.releaseImports(term.primary);
+
       boolean installed = term.primary.copy().uninstalled().isEmpty();
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing && !term.proving ? 1 : 0;
       flushingBytes += term.proving ? 0 : term.flushingBytes;
       if (bucketLeased && term.mayStartJobs()) {
-        boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
+        boolean mayFlush = mayFlush(term, now);
         if (mayFlush && needsFlush(term, now)) {
           (!isBacklogThatCanWait(term) ? toFlush : isAwaited(term) ? awaited : backlog).add(term);
         } else if (mayFlush && (isAwaited(term) || term.isFlushOverdue(now))) {
           awaited.add(term);
-        } else if (mayFlush
-            && rehearses
-            && mayCutLog(term)
-            && (longest == null || logBytes(term) > logBytes(longest))) {
-          longest = term;
         }
         ready.add(term);
       }
@@ -184,8 +191,8 @@ public final class Jobs {
       hasFlushed = false;
       backlog.forEach(term -> term.owedFlushTicks = 0);
     }
-    if (longest != null && toFlush.isEmpty()) {
-      toFlush.add(longest);
+    if (rehearses && bucketLeased && toFlush.isEmpty()) {
+      longestToRehearse(now).ifPresent(toFlush::add);
     }
     startFlushes(toFlush, flushes, flushingBytes);
     primaries.setFlushesStalled(stalled);
@@ -193,11 +200,64 @@ public final class Jobs {
     queues.forEach(queue -> queue.offer(ready));
   }
 
+  private int[] dueTerms(long now) {
+    basis.follow(catalog());
+    agenda.dependOn(List.of(basis.serial(), flushThrough, pins.changes()));
+    int askedAboveBytes = primaries.leastFlushAboveBytes();
+    if (askedAboveBytes != AppendReply.NO_PRESSURE) {
+      node.replicas()
+          .written()
+          .filter(replica -> replica.flushableBytes() > askedAboveBytes)
+          .forEach(replica -> agenda.wake(replica.partition()));
+    }
+    return agenda.due(now);
+  }
+
+  private long dueAtNanos(int partition) {
+    Primary primary = primaries.get(partition);
+    Term term = terms[partition];
+    if (term == null || !term.primary.equals(primary)) {
+      return Agenda.nowIf(term != null || primary != null);
+    }
+    boolean asked =
+        needsFlush(term, node.loop().nowNanos())
+            || isAwaited(term)
+            || pins.hasEndedIn(term.primary.copy().latestManifest());
+    return asked ? Agenda.NOW : term.dueAtNanos();
+  }
+
+  private long firstKeptImport(int partition) {
+    Primary primary = primaries.get(partition);
+    return primary == null
+        ? Agenda.NEVER
+        : primary.copy().latestManifest().history().firstImportVersion();
+  }
+
+  private Optional<Term> longestToRehearse(long now) {
+    Optional<Term> longest =
+        node.replicas()
+            .written()
+            .map(Replica::partition)
+            .flatMap(partition -> Stream.ofNullable(terms[partition]))
+            .filter(term -> term.mayStartJobs() && mayFlush(term, now) && mayCutLog(term))
+            .filter(term -> !needsFlush(term, now))
+            .max(Comparator.comparingInt(Jobs::logBytes));
+    longest.ifPresent(term -> agenda.wake(term.primary.partition()));
+    return longest;
+  }
+
+  private static boolean mayFlush(Term term, long now) {
+    return !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
+  }
+
   private @Nullable Term termOf(int partition, long now) {
     Primary primary = primaries.get(partition);
     Term known = terms[partition];
     if (primary == null || known == null || !known.primary.equals(primary)) {
-      terms[partition] = primary == null ? null : new Term(primary, now);
+      terms[partition] = primary == null ? null : new Term(primary, basis, now);
+      if (known != null) {
+        sweeps.termEnded(known.primary);
+      }
       if (primary != null) {
         sweeps.termBegan(primary);
       }

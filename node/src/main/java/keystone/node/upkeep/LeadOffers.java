@@ -2,10 +2,10 @@ package keystone.node.upkeep;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import keystone.directory.client.NodeAgent;
+import keystone.node.replica.Agenda;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
 import keystone.node.replica.WarmthWait;
@@ -31,9 +31,8 @@ public final class LeadOffers {
   /** For each partition that this process has led and is to lead again, what it served last. */
   private final Map<Integer, Manifest> lastServed = new HashMap<>();
 
+  private final Agenda agenda;
   private Map<Integer, Offer> offers = Map.of();
-  private List<Placement> reviewedPlacements = List.of();
-  private List<Replica> reviewedCopies = List.of();
 
   private static final class Offer {
     final WarmthWait wait;
@@ -48,6 +47,7 @@ public final class LeadOffers {
     this.bucketOutOfReach = bucketOutOfReach;
     this.node = node;
     this.agent = agent;
+    this.agenda = node.replicas().agendas().add("offers to lead", this::dueAt);
   }
 
   /**
@@ -56,11 +56,10 @@ public final class LeadOffers {
    * @param warming whether proxies are being told to pass this whole node over
    */
   public void tick(boolean warming) {
-    if (offers.isEmpty() && !hasNews()) {
-      return;
-    }
+
     Map<Integer, Offer> standing = new HashMap<>();
-    for (Replica replica : node.replicas().all()) {
+    for (int partition : agenda.due()) {
+      Replica replica = node.replicas().get(partition);
       Placement placement = agent.image().placement(replica.partition());
       noteRole(replica, placement);
       if (replica.copy() != null && isNextToLead(placement)) {
@@ -73,8 +72,6 @@ public final class LeadOffers {
       }
     }
     offers = standing;
-    reviewedPlacements = agent.image().placements();
-    reviewedCopies = node.replicas().all();
   }
 
   /**
@@ -93,19 +90,31 @@ public final class LeadOffers {
 
   private void noteRole(Replica replica, Placement placement) {
     int partition = replica.partition();
-    boolean leads = placement.primary().incarnation() == agent.incarnation();
-    if (leads || replica.copy() == null || placement.targets().getFirst() != agent.node()) {
+    if (!mayLeadAgain(replica, placement)) {
       lastServed.remove(partition);
     } else if (led.get(partition)) {
       lastServed.put(partition, replica.heldCopy().data().manifest());
     }
-    led.set(partition, leads);
+    led.set(partition, leads(placement));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Each list is replaced when it changes.
-  private boolean hasNews() {
-    return reviewedPlacements != agent.image().placements()
-        || reviewedCopies != node.replicas().all();
+  private long dueAt(int partition) {
+    Replica replica = node.replicas().get(partition);
+    Placement placement = agent.image().placement(partition);
+    return Agenda.nowIf(
+        led.get(partition) != leads(placement)
+            || (lastServed.containsKey(partition) && !mayLeadAgain(replica, placement))
+            || (replica.copy() != null && isNextToLead(placement)));
+  }
+
+  private boolean leads(Placement placement) {
+    return placement.primary().incarnation() == agent.incarnation();
+  }
+
+  private boolean mayLeadAgain(Replica replica, Placement placement) {
+    return !leads(placement)
+        && replica.copy() != null
+        && placement.targets().getFirst() == agent.node();
   }
 
   private boolean isNextToLead(Placement placement) {

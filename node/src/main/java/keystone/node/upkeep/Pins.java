@@ -26,6 +26,7 @@ public final class Pins {
   private final Loop loop;
   private final NavigableMap<Long, Heard> pins = new TreeMap<>();
   private long awaited = NONE;
+  private long changes;
 
   private record Heard(long leader, long atNanos) {}
 
@@ -47,11 +48,13 @@ public final class Pins {
   public void heard(List<Long> versions, long leader, long leadersVersion) {
     long now = loop.nowNanos();
     versions.forEach(version -> pins.put(version, new Heard(leader, now)));
-    pins.headMap(leadersVersion, true)
-        .values()
-        .removeIf(last ->
-            now - last.atNanos
-                > (last.leader == leader ? LINGER_NANOS : PinRequest.PATIENCE_NANOS));
+    boolean ended =
+        pins.headMap(leadersVersion, true)
+            .values()
+            .removeIf(last ->
+                now - last.atNanos
+                    > (last.leader == leader ? LINGER_NANOS : PinRequest.PATIENCE_NANOS));
+    changes += ended ? 1 : 0;
     if (!pins.containsKey(awaited)) {
       awaited = NONE;
     }
@@ -59,9 +62,15 @@ public final class Pins {
 
   /** Has the partitions that this node leads flushed past a pinned version. */
   void await(long version) {
-    if (pins.containsKey(version)) {
-      awaited = Math.max(awaited, version);
+    if (pins.containsKey(version) && version > awaited) {
+      awaited = version;
+      changes++;
     }
+  }
+
+  /** It rises whenever a pin ends or another is awaited. */
+  long changes() {
+    return changes;
   }
 
   SortedSet<Long> versions() {
@@ -81,11 +90,13 @@ public final class Pins {
   /** Logs a manifest without the snapshots whose pins have ended, if the latest has any. */
   void releaseEnded(Primary primary) {
     Manifest manifest = primary.copy().latestManifest();
-    if (!manifest.pinned().isEmpty()) {
-      Manifest next = manifest.keepingPinned(pins::containsKey);
-      if (next.pinned().size() < manifest.pinned().size()) {
-        primary.logManifest(next);
-      }
+    if (hasEndedIn(manifest)) {
+      primary.logManifest(manifest.keepingPinned(pins::containsKey));
     }
+  }
+
+  boolean hasEndedIn(Manifest manifest) {
+    return !manifest.pinned().isEmpty()
+        && !manifest.pinned().stream().allMatch(each -> pins.containsKey(each.version()));
   }
 }

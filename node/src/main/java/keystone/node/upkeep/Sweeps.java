@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,7 +28,9 @@ final class Sweeps {
   private final RunningJobs jobs;
   private final Supplier<HistoryBounds> bounds;
   private final ArrayDeque<Due> unhurried = new ArrayDeque<>();
-  private final Map<Primary, YoungTerm> youngTerms = new LinkedHashMap<>();
+
+  /** In the order of their ends. */
+  private final SequencedMap<Primary, YoungTerm> youngTerms = new LinkedHashMap<>();
 
   private int ownerEpoch;
   private long firstJobOfOwnerEpoch;
@@ -85,6 +88,10 @@ final class Sweeps {
     }
   }
 
+  void termEnded(Primary primary) {
+    youngTerms.remove(primary);
+  }
+
   /** Has it swept again and again until then, for an erasure that cannot wait so long. */
   void watch(Primary primary) {
     YoungTerm term = youngTerms.get(primary);
@@ -99,15 +106,13 @@ final class Sweeps {
   }
 
   void tick() {
-    youngTerms
-        .entrySet()
-        .removeIf(entry -> {
-          boolean over = node.loop().nowNanos() - entry.getValue().endNanos > 0;
-          if (over && !entry.getValue().watched) {
-            later(entry.getKey());
-          }
-          return over || !entry.getKey().isInOffice();
-        });
+    while (!youngTerms.isEmpty()
+        && node.loop().nowNanos() - youngTerms.firstEntry().getValue().endNanos > 0) {
+      Map.Entry<Primary, YoungTerm> over = youngTerms.pollFirstEntry();
+      if (!over.getValue().watched) {
+        later(over.getKey());
+      }
+    }
     while (!unhurried.isEmpty() && !unhurried.peek().primary.isInOffice()) {
       unhurried.remove();
     }

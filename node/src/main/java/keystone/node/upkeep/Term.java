@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.node.primary.Primary;
+import keystone.node.replica.Agenda;
 import keystone.store.job.JobKind;
 import keystone.store.job.JobOwner;
 import keystone.store.job.JobPlan;
@@ -48,11 +49,14 @@ final class Term implements JobOwner {
   final Set<JobKind> settled = EnumSet.noneOf(JobKind.class);
 
   private @Nullable Manifest settledManifest;
-  private volatile Catalog catalog = Catalog.EMPTY;
+  private long settledSerial;
+  private boolean hadCommits;
+  private final PlanBasis basis;
 
   private final JobFailures[] failures;
 
-  Term(Primary primary, long nowNanos) {
+  Term(Primary primary, PlanBasis basis, long nowNanos) {
+    this.basis = basis;
     this.primary = primary;
     startNanos = nowNanos;
     flushedAtNanos = nowNanos;
@@ -63,18 +67,53 @@ final class Term implements JobOwner {
             .toArray(JobFailures[]::new);
   }
 
-  /** Takes the latest catalog. With that or a new manifest, any job may have become due. */
-  void review(Catalog latest) {
-    if (!data().manifest().equals(settledManifest) || latest.version() != catalog.version()) {
+  /** Catches up with its copy and the catalog. Call it first, whenever the term is due. */
+  void review(long nowNanos) {
+    if (!isPlannedOnLatest()) {
       settled.clear();
       settledManifest = data().manifest();
-      catalog = latest;
+      settledSerial = basis.serial();
     }
+    if (!hadCommits) {
+      // Whole periods without a commit do not count against the next one.
+      flushedAtNanos = nowNanos - (nowNanos - flushedAtNanos) % FLUSH_WITHIN_NANOS;
+    }
+    hadCommits = hasCommits();
+  }
+
+  /** When it next needs a look for its own sake, if nobody asks for a flush. */
+  long dueAtNanos() {
+    boolean busy =
+        flushing
+            || flushingBytes > 0
+            || owedFlushTicks > 0
+            || heldBackTicks > 0
+            || failures(JobKind.FLUSH).hasFailed()
+            || !running.isEmpty()
+            || !mayStartJobs()
+            || !isPlannedOnLatest()
+            || hadCommits != hasCommits()
+            || settled.size() < JobKind.BACKGROUND.size()
+            || data().hasCostlyDeadRows()
+            || data().hasCostlyDeletes();
+    return busy ? Agenda.NOW : hadCommits ? flushedAtNanos + FLUSH_WITHIN_NANOS : Agenda.NEVER;
+  }
+
+  private boolean isPlannedOnLatest() {
+    return settledSerial == basis.serial() && data().manifest().equals(settledManifest);
+  }
+
+  private boolean hasCommits() {
+    return primary.hasCommitsThrough(Long.MAX_VALUE);
+  }
+
+  Catalog catalogForPlans() {
+    return basis.forPlans();
   }
 
   @Override
   public Catalog catalog() {
-    return catalog;
+    return basis.catalog();
   }
 
   @Override
@@ -93,12 +132,7 @@ final class Term implements JobOwner {
 
   /** Whether it has commits that may have waited long enough for a flush. */
   boolean isFlushOverdue(long nowNanos) {
-    if (nowNanos - flushedAtNanos < FLUSH_WITHIN_NANOS) {
-      return false;
-    }
-    boolean hasCommits = primary.hasCommitsThrough(Long.MAX_VALUE);
-    flushedAtNanos = hasCommits ? flushedAtNanos : nowNanos;
-    return hasCommits;
+    return hadCommits && nowNanos - flushedAtNanos >= FLUSH_WITHIN_NANOS;
   }
 
   /** A stand-in has no old data on its disk, and would lose a long job with the lead. */

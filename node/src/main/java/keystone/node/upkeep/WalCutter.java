@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
 import keystone.node.wal.WriteAheadLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the write-ahead log within about twice what the partitions' logs hold. A partition that
@@ -19,6 +20,9 @@ public final class WalCutter {
   private final NodeParts node;
   private List<CompletableFuture<Void>> toRenew = new ArrayList<>();
   private List<CompletableFuture<Void>> renewing = List.of();
+
+  /** The last that was found to need the oldest file. It spares a tick the search for one. */
+  private @Nullable Replica holder;
 
   public WalCutter(NodeParts node) {
     this.node = node;
@@ -57,12 +61,17 @@ public final class WalCutter {
       return;
     }
     long boundBytes =
-        2 * node.pressure().logBytes() + (long) SLACK_FILES * node.settings().walFileBytes();
+        2 * node.replicas().logBytes() + (long) SLACK_FILES * node.settings().walFileBytes();
     long roomBytes =
         wal.sizeBytes() > boundBytes || oldest < wal.firstCleanFile() ? MAX_BYTES_A_TICK : 0;
+    if (roomBytes == 0 && holder != null && holder.copy() != null && holder.imageFile() <= oldest) {
+      node.wal().syncLater();
+      return;
+    }
     for (Replica replica : node.replicas().all()) {
       if (replica.copy() != null && replica.imageFile() <= oldest) {
         if (roomBytes <= 0) {
+          holder = replica;
           node.wal().syncLater();
           return;
         }

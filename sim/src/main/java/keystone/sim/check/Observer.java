@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.directory.state.DirectoryState;
+import keystone.node.StorageNode;
 import keystone.runtime.ActiveLevel;
+import keystone.simkit.SimDisk;
+import keystone.simkit.SimProcess;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.storage.Append;
@@ -36,8 +39,11 @@ public final class Observer {
   }
 
   /** Is told of each storage process, so that invariants can look inside. */
-  public RunningNodes nodes() {
-    return nodes;
+  public void started(SimProcess process, StorageNode node, SimDisk disk) {
+    nodes.started(process, node, disk);
+    if (checks) {
+      node.replicas().agendas().checkSleepers();
+    }
   }
 
   /** Sets where to list the blob store's objects. */

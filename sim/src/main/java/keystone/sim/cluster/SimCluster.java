@@ -348,7 +348,7 @@ public final class SimCluster {
       node.start(profile.coreAddress());
       machine.onStop(node::handOver);
       booted.put(machine.name(), new Booted(process, node));
-      observer.nodes().started(process, node, machine.disk());
+      observer.started(process, node, machine.disk());
     } catch (IOException _) {
       restartLater(machine);
     }

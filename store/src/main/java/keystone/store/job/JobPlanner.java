@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Tokens;
 import keystone.store.manifest.Span;
 import keystone.store.partition.DeadRows;
 import keystone.store.partition.Layer;
@@ -34,6 +35,22 @@ public final class JobPlanner {
     this.policy = policy;
     this.purges = purges;
     this.memory = memory;
+  }
+
+  /**
+   * All of a catalog that plans depend on. New names, fences, users and an index's progress leave
+   * it equal.
+   */
+  public static Catalog basisOf(Catalog catalog) {
+    return Catalog.ofSchema(
+        0,
+        Tokens.EMPTY,
+        Tokens.EMPTY,
+        Tokens.EMPTY,
+        List.of(),
+        catalog.timeProperties(),
+        catalog.indexes().stream().map(index -> index.withProgress(0)).toList(),
+        List.of());
   }
 
   /** The job of this kind that is due, or null. */

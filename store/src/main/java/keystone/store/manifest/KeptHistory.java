@@ -30,6 +30,15 @@ public record KeptHistory(long since, List<ChangeFileRef> spills, List<Import> i
         Stream.concat(imports.stream(), next.imports.stream()).toList());
   }
 
+  /** The version of the oldest import, or the largest number if there is none. */
+  public long firstImportVersion() {
+    long first = Long.MAX_VALUE;
+    for (Import each : imports) {
+      first = Math.min(first, each.version);
+    }
+    return first;
+  }
+
   public boolean hasImportThrough(long version) {
     return !imports.isEmpty() && imports.stream().anyMatch(each -> each.version <= version);
   }

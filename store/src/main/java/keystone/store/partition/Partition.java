@@ -43,6 +43,7 @@ public final class Partition implements AutoCloseable {
   private DeadRows deadRows = DeadRows.of(List.of());
   // Readers race on this, and may lose counts.
   private volatile long hiddenRowsRead;
+  private volatile Runnable hiddenRowsListener = () -> {};
   private long writtenRowBytes;
   private volatile boolean closed;
   private final Runnable forgetFilters = this::forgetIndexFilters;
@@ -133,6 +134,12 @@ public final class Partition implements AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // It is only an estimate.
   public void noteHiddenRows(long count) {
     hiddenRowsRead += count;
+    hiddenRowsListener.run();
+  }
+
+  /** Sets who is told, on the reader's thread, since that may make a flush or a purge due. */
+  public void onHiddenRowsRead(Runnable listener) {
+    hiddenRowsListener = listener;
   }
 
   public long hiddenRowsRead() {

@@ -154,6 +154,11 @@ public sealed interface PartitionRequest {
   /** From the primary, now and then, for the balancer: stored bytes, and operations a second. */
   record ReportLoad(int partition, long epoch, long sizeBytes, long heat)
       implements PartitionRequest {
+    /**
+     * The share of each report in a partition's heat, so that a brief hot spot counts for little.
+     */
+    public static final double HEAT_SMOOTHING = 0.1;
+
     @Override
     public void write(ByteWriter out) {
       writeHead(out, 5, this);
