@@ -168,6 +168,7 @@ final class RandomFaultsTest {
       assertThat(snapshots.computeIfAbsent(core.state().version(), _ -> snapshot))
           .isEqualTo(snapshot);
       assertThat(DirectoryState.restore(snapshot).snapshot()).isEqualTo(snapshot);
+      HoldingsCheck.check(core.state());
       assertThat(core.state().image().placements())
           .allSatisfy(placement ->
               assertThat(placement.inSync())

@@ -55,6 +55,9 @@ public final class Balancer {
   private final DirectoryState state;
   private final PartitionWeights weights = new PartitionWeights();
   private final NodeStandings nodes;
+  /** Only the plan that is under way may use it. */
+  private final PeerGraph peers = new PeerGraph();
+
   private final Moves moves = new Moves();
   private final HandOvers handOvers = new HandOvers();
 
@@ -142,10 +145,10 @@ public final class Balancer {
     int changes = (int) allowance;
     planning.execute(() -> {
       copied.weigh();
-      Planner planner = new Planner(image, orders, standings, copied, random, changes);
+      Planner planner = new Planner(image, orders, standings, copied, peers, random, changes);
       List<Command> commands =
           image.partitionCount() == 0 ? planner.form() : planner.improve(offered);
-      List<Placement> moving = image.placements().stream().filter(image::isMoving).toList();
+      List<Placement> moving = planner.foundMoving();
       boolean settled = image.partitionCount() > 0 && changes >= 1 && planner.isSettled();
       loop.execute(() -> adopt(new Draft(image, orders, commands, moving, settled), propose));
     });

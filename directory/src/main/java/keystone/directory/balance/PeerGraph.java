@@ -9,7 +9,7 @@ import keystone.wire.directory.ClusterImage;
 
 /**
  * Which nodes would share a partition once all targets are met. A node sends each such peer its own
- * packets, so moves keep their number low (P15).
+ * packets, so moves keep their number low (P15). It passes from each plan to the next.
  */
 final class PeerGraph {
   /** Twice what a new cluster's nodes have, which leaves moves somewhere to go. */
@@ -18,9 +18,18 @@ final class PeerGraph {
   /** For each node, how many partitions it shares with each peer. */
   private final List<Map<Integer, Integer>> shared = new ArrayList<>();
 
-  PeerGraph(ClusterImage image) {
-    image.nodes().forEach(_ -> shared.add(new TreeMap<>()));
-    image.placements().forEach(placement -> count(placement.targets(), 1));
+  /** For each partition, the targets that those counts include. */
+  private final List<List<Integer>> counted = new ArrayList<>();
+
+  /** Counts again the partitions whose targets differ, as after a plan that was not carried out. */
+  void follow(ClusterImage image) {
+    while (shared.size() < image.nodes().size()) {
+      shared.add(new TreeMap<>());
+    }
+    while (counted.size() < image.partitionCount()) {
+      counted.add(List.of());
+    }
+    image.placements().forEach(placement -> retarget(placement.partition(), placement.targets()));
   }
 
   Set<Integer> peersOf(int node) {
@@ -41,9 +50,12 @@ final class PeerGraph {
     return true;
   }
 
-  void replace(List<Integer> before, List<Integer> after) {
-    count(before, -1);
-    count(after, 1);
+  void retarget(int partition, List<Integer> targets) {
+    List<Integer> before = counted.set(partition, targets);
+    if (!before.equals(targets)) {
+      count(before, -1);
+      count(targets, 1);
+    }
   }
 
   private void count(List<Integer> targets, int change) {
