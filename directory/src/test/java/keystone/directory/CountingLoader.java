@@ -16,8 +16,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.function.Consumer;
 
 /**
- * Loads the project's classes again, and has the directory's report each call of their methods. That
- * measures work, and is the same on any machine.
+ * Loads the project's classes again, and has the directory's report each call of their methods.
+ * That measures work, and is the same on any machine.
  */
 final class CountingLoader extends ClassLoader {
   /** Each loader has its own. */

@@ -28,8 +28,8 @@ final class LeaderWorkTest {
   }
 
   /**
-   * Counts the calls on the members' loops, while one node is benched, the others have short lapses,
-   * a few primaries resign and a proxy asks for versions.
+   * Counts the calls on the members' loops, while one node is benched, the others have short
+   * lapses, a few primaries resign and a proxy asks for versions.
    */
   public static final class Noise implements IntToLongFunction {
     private static final int NODES = 12;

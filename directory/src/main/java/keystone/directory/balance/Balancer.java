@@ -55,6 +55,7 @@ public final class Balancer {
   private final DirectoryState state;
   private final PartitionWeights weights = new PartitionWeights();
   private final NodeStandings nodes;
+
   /** Only the plan that is under way may use it. */
   private final PeerGraph peers = new PeerGraph();
 

@@ -86,8 +86,15 @@ public record Placement(
     out.writeVarLong(changedAt);
     out.writeVarLong(epoch);
     out.writeVarLong(term);
-    out.writeList(inSync, CopyId::write);
-    out.writeList(targets, (node, to) -> to.writeVarInt(node));
+    // The leader writes each change for many proxies, so this avoids iterators and lambdas.
+    out.writeVarInt(inSync.size());
+    for (int i = 0; i < inSync.size(); i++) {
+      inSync.get(i).write(out);
+    }
+    out.writeVarInt(targets.size());
+    for (int i = 0; i < targets.size(); i++) {
+      out.writeVarInt(targets.get(i));
+    }
     out.writeBoolean(pinned);
   }
 }

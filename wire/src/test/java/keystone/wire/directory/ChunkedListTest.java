@@ -21,7 +21,8 @@ final class ChunkedListTest {
       List<Item> model = new ArrayList<>(expected.get(base));
       List<Item> changes = new ArrayList<>();
       for (int count = random.nextInt(200); count > 0; count--) {
-        Item item = new Item(random.nextBoolean() ? model.size() : random.nextInt(model.size()), round);
+        Item item =
+            new Item(random.nextBoolean() ? model.size() : random.nextInt(model.size()), round);
         changes.add(item);
         if (item.index == model.size()) {
           model.add(item);
