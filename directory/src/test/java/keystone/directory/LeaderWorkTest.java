@@ -23,7 +23,6 @@ final class LeaderWorkTest {
     long many = calls.applyAsLong(16_384);
 
     assertThat(few).isPositive();
-    // One pass over the partitions in three seconds would be more.
     assertThat(many - few).as("calls beyond the %d with few partitions", few).isLessThan(16_384);
   }
 

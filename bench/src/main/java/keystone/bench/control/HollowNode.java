@@ -91,7 +91,8 @@ final class HollowNode implements NodeAgent.Listener {
     if (changedPartitions.length > 0) {
       backups = null;
     }
-    for (NodeInfo node : previous.nodes()) {
+    for (NodeInfo node :
+        previous.nodes().equals(image.nodes()) ? List.<NodeInfo>of() : previous.nodes()) {
       if (node.isBenched() && !image.node(node.id()).isBenched()) {
         led.stream().filter(each -> image.placement(each).involves(node.id())).forEach(toJoin::set);
       }

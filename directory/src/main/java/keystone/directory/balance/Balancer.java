@@ -65,6 +65,7 @@ public final class Balancer {
   /** From then on every primary has told this leader what its partitions weigh, twice over. */
   private final long weighedAtNanos;
 
+  private BitSet recovered = new BitSet();
   private long plannedImageVersion = -1;
   private long plannedAtNanos;
   private double allowance;
@@ -95,6 +96,11 @@ public final class Balancer {
   /** Keeps primaries away for a while from a node that has given one up. */
   public void distrust(int node) {
     nodes.distrust(node);
+  }
+
+  /** Takes the benched nodes that keep up again, for whose sake nothing is copied (P12a). */
+  public void setRecovered(BitSet benched) {
+    recovered = benched;
   }
 
   public void lookAgain() {
@@ -143,10 +149,12 @@ public final class Balancer {
     PartitionWeights copied = weights.copy(image.partitionCount(), now - weighedAtNanos >= 0);
     RandomGenerator random = new SplittableRandom(loop.random().nextLong());
     BitSet offered = handOvers.offered(image);
+    BitSet keepingUp = recovered;
     int changes = (int) allowance;
     planning.execute(() -> {
       copied.weigh();
-      Planner planner = new Planner(image, orders, standings, copied, peers, random, changes);
+      Planner planner =
+          new Planner(image, orders, standings, keepingUp, copied, peers, random, changes);
       List<Command> commands =
           image.partitionCount() == 0 ? planner.form() : planner.improve(offered);
       List<Placement> moving = planner.foundMoving();

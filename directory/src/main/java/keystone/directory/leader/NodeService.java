@@ -300,6 +300,7 @@ final class NodeService {
 
   void check() {
     slowNodes.check();
+    balancer.setRecovered(slowNodes.recovered());
     logNotes.check();
     bucketReach.check();
     newestReports.check();
