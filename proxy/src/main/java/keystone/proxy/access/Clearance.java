@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * A transaction's rights, and all that it has needed them for, so that other rights can be held
  * against what it has already done. Whatever it reads or writes, by any path, is noted here, for
  * the audit too.
+ *
+ * <p>Its first use after any wait reviews the rights, so nobody can act on those from before the
+ * wait. Any use may therefore block, or throw because a right that was needed has gone.
  */
 public final class Clearance {
   private static final Set<String> SETTING_PASSWORDS =
@@ -46,13 +49,22 @@ public final class Clearance {
     final Reliance settled = new Reliance();
   }
 
+  /** What keeps it up to date. */
+  interface Watch {
+    /** For rights that never change. */
+    Watch NONE = () -> {};
+
+    void reviewAfterWait();
+  }
+
+  Watch watch = Watch.NONE;
+
   private final Standing standing;
 
   /** Of the current try of the current statement. */
   private final Reliance unsettled = new Reliance();
 
-  /** Null while nothing is audited. */
-  @Nullable AuditedAccess audited;
+  private @Nullable AuditedAccess audited;
 
   public Clearance() {
     this(new Standing());
@@ -71,7 +83,7 @@ public final class Clearance {
 
   /** Takes these rights in place of the former, or throws if they do not cover what was needed. */
   void renew(Principal current, Catalog catalog) {
-    Principal former = principal();
+    Principal former = standing.principal;
     if (!current.equals(former)) {
       standing.settled.requireKept(former.rights, current.rights, catalog);
       unsettled.requireKept(former.rights, current.rights, catalog);
@@ -110,12 +122,29 @@ public final class Clearance {
     return Math.min(names, standing.namesFound);
   }
 
+  /** Comes before what cannot be undone. Throws unless the user may still do all that it did. */
+  public void requireKept() {
+    watch.reviewAfterWait();
+  }
+
   Principal principal() {
+    requireKept();
     return standing.principal;
+  }
+
+  /** Null while nothing is audited. */
+  @Nullable AuditedAccess audited() {
+    requireKept();
+    return audited;
+  }
+
+  void auditBy(@Nullable AuditedAccess rules) {
+    audited = rules;
   }
 
   /** How often its rights have changed. */
   public int changes() {
+    requireKept();
     return standing.changes;
   }
 
@@ -231,6 +260,7 @@ public final class Clearance {
 
   /** Starts a read of the part of a graph that the user may see. */
   public Read open(RawGraph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    AuditedAccess audit = audited();
     ReadScope scope = new ReadScope(this, graph.catalog());
     scope.of(spec, input);
     Read visible =
@@ -238,7 +268,7 @@ public final class Clearance {
             ? graph.storage().open(spec, input, guess)
             : new ReadFilter(principal().graph(graph.catalog()).asFound(graph.namesFound()), graph)
                 .open(spec, input, guess);
-    return audited == null ? visible : scope.withEnds(spec, input, visible);
+    return audit == null ? visible : scope.withEnds(spec, input, visible);
   }
 
   /**
@@ -246,12 +276,13 @@ public final class Clearance {
    * user nothing unless it {@link #isRefusedBy} that constraint.
    */
   public Read openUnfiltered(RawGraph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    AuditedAccess audit = audited();
     ReadScope scope = new ReadScope(this, graph.catalog());
     if (!(spec instanceof ReadSpec.Fetch && UniqueEntries.isEntry(input.vertices().label(0)))) {
       scope.of(spec, input);
     }
     Read all = graph.storage().open(spec, input, guess);
-    return audited == null ? all : scope.withEnds(spec, input, all);
+    return audit == null ? all : scope.withEnds(spec, input, all);
   }
 
   public void isRefusedBy(Unique constraint, Catalog catalog) {
@@ -280,16 +311,18 @@ public final class Clearance {
 
   /** The token may stand for any label or type. */
   void noteRead(Target target, int token, IntPredicate properties, Catalog catalog) {
+    AuditedAccess audit = audited();
     unsettled.read.add(target, token);
-    if (audited != null) {
-      audited.reading(target, token, properties, visibility(catalog));
+    if (audit != null) {
+      audit.reading(target, token, properties, visibility(catalog));
     }
   }
 
   /** Nothing has that name, so no right decides the answer. */
   void noteRead(UnknownName name) {
-    if (audited != null) {
-      audited.reading(name);
+    AuditedAccess audit = audited();
+    if (audit != null) {
+      audit.reading(name);
     }
   }
 
@@ -303,9 +336,10 @@ public final class Clearance {
 
   /** Null stands for all properties. */
   void noteWrite(Target target, int token, @Nullable PropertyMap properties) {
+    AuditedAccess audit = audited();
     unsettled.written.add(target, token);
-    if (audited != null) {
-      audited.writing(target, token, properties);
+    if (audit != null) {
+      audit.writing(target, token, properties);
     }
   }
 }

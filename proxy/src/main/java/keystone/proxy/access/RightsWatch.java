@@ -7,6 +7,7 @@ import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.proxy.waiting.Lifeline;
+import keystone.runtime.Fiber;
 import keystone.wire.directory.AccountChange;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * proxy's news is, and not by its ticks, since a proxy that was paused or is cut off has heard
  * none.
  */
-public final class RightsWatch {
+public final class RightsWatch implements Clearance.Watch {
   /** A change of a user is promised to reach open transactions within 200 ms. */
   private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(150);
 
@@ -29,6 +30,10 @@ public final class RightsWatch {
   private long catalogVersion = -1;
   private boolean changedOwnUser;
   private @Nullable User userAsLeft;
+
+  // The fiber that made the last review, and how often it had stopped by then.
+  private @Nullable Fiber reviewer;
+  private long reviewerStops;
 
   /** Every earlier change comes with the transaction's snapshot. */
   public RightsWatch(
@@ -44,6 +49,7 @@ public final class RightsWatch {
     this.identity = identity;
     this.signedIn = !identity.equals(Identity.ANONYMOUS);
     this.heardNanos = lifeline.startNanos();
+    clearance.watch = this;
   }
 
   public Clearance clearance() {
@@ -62,9 +68,20 @@ public final class RightsWatch {
         clearance.renew(news.principals.of(identity, latest), latest);
       }
       List<AuditRule> rules = news.auditRules(latest);
-      clearance.audited = rules.isEmpty() ? null : new AuditedAccess(rules, trail);
+      clearance.auditBy(rules.isEmpty() ? null : new AuditedAccess(rules, trail));
       news.teams.refresh();
       catalogVersion = latest.version();
+    }
+    if (hasWaited()) {
+      reviewer = Fiber.current();
+      reviewerStops = reviewer.stops();
+    }
+  }
+
+  @Override
+  public void reviewAfterWait() {
+    if (hasWaited()) {
+      review();
     }
   }
 
@@ -74,6 +91,11 @@ public final class RightsWatch {
       changedOwnUser = true;
       userAsLeft = signedIn ? change.user() : null;
     }
+  }
+
+  /** It asks the fiber and not the lifeline, so that no kind of wait escapes it. */
+  private boolean hasWaited() {
+    return reviewer == null || reviewer.stops() != reviewerStops;
   }
 
   private void awaitNews() {

@@ -70,8 +70,9 @@ public final class WriteRights implements WriteGuard {
 
   @Override
   public void relabelling(VertexId vertex, String label, boolean present) {
-    if (clearance.audited != null) {
-      clearance.audited.relabelling(label);
+    AuditedAccess audit = clearance.audited();
+    if (audit != null) {
+      audit.relabelling(label);
     }
     if (!isFree(vertex, PropertyMap.EMPTY)
         && !allows(present ? Action.SET_LABEL : Action.REMOVE_LABEL, carrierOf(vertex), label)) {
@@ -82,7 +83,7 @@ public final class WriteRights implements WriteGuard {
   /** The label's constraints would tell of the properties that they cover. */
   @Override
   public void gaining(VertexId vertex, List<String> labels, String label) {
-    if (clearance.principal().readsAll && clearance.audited == null) {
+    if (clearance.principal().readsAll && clearance.audited() == null) {
       return;
     }
     Catalog now = catalog.get();

@@ -60,6 +60,7 @@ public final class Attempt implements Graph {
   private final AttemptMemory memory;
   private final WriteSet writes = new WriteSet();
 
+  private ReadSource source;
   private long statementMillis;
   private int namesFound = Integer.MAX_VALUE;
   private boolean hasRead;
@@ -91,9 +92,9 @@ public final class Attempt implements Graph {
     this.speculation = speculation;
     this.catalog = new AttemptCatalog(snapshot.catalog(), this::snapshot);
     this.memory = new AttemptMemory(services.memory(), lifeline);
-    this.reads =
-        new AttemptReads(
-            services, lifeline, memory.account, catalog, inputs, snapshot, speculation);
+    this.reads = new AttemptReads(services, lifeline, memory.account, catalog, inputs, snapshot);
+    this.source =
+        speculation instanceof SpeculativeWrite write ? new PresumedReads(reads, write) : reads;
     this.present =
         snapshot.isOfCheckpoint()
             ? new Present(
@@ -124,7 +125,6 @@ public final class Attempt implements Graph {
       long startMillis,
       RowSink sink) {
     statementMillis = startMillis;
-    caller.reviewRights();
     rights.admit(statement);
     memory.chargePlan(statement);
     int names = inputs.namesFound(judgedCatalog().properties().names().size());
@@ -200,34 +200,40 @@ public final class Attempt implements Graph {
         && present == null
         && (mode instanceof AttemptMode.ReadWrite || mode instanceof AttemptMode.AutoCommit)) {
       changesOfRights = rights.changes();
-      reads.startLog();
+      source = new MovableReads(reads, new ReadLog(memory.account, lifeline));
     }
   }
 
   @Override
   public boolean mayMove() {
-    return reads.areAllLogged() && !catalog.hasDraft() && stagedVertices().isEmpty();
+    return source instanceof MovableReads movable
+        && movable.areAllLogged()
+        && !catalog.hasDraft()
+        && stagedVertices().isEmpty();
   }
 
   /** Moves to a new snapshot, if it would have run in the same way there so far (I5). */
   public boolean tryToMove() {
-    return reads.tryToMove(later -> {
-      caller.reviewRights();
-      return rights.changes() == changesOfRights
-          && catalog.looksLike(later)
-          // A statement keeps track of which of its own edges have expired.
-          && (!isRunning || writes.isEmpty() || later.expiries().equals(catalog().expiries()));
-    });
+    return source instanceof MovableReads movable
+        && movable.tryToMove(later ->
+            rights.changes() == changesOfRights
+                && catalog.looksLike(later)
+                // A statement keeps track of which of its own edges have expired.
+                && (!isRunning
+                    || writes.isEmpty()
+                    || later.expiries().equals(catalog().expiries())));
   }
 
   /** The read that has kept it from moving, or null. */
   public @Nullable ChangedRead changedRead() {
-    return reads.changed();
+    return source instanceof MovableReads movable ? movable.changed() : null;
   }
 
-  /** Has something run once, when it is about to make a read like one of an earlier attempt. */
+  /** If it logs its reads, has something run once, before a read like one of an earlier attempt. */
   public void before(ChangedRead read, Runnable action) {
-    reads.before(read, action);
+    if (source instanceof MovableReads movable) {
+      movable.before(read, action);
+    }
   }
 
   /** Comes before a long wait, after which it reads no more. A snapshot holds flushes back. */
@@ -283,13 +289,11 @@ public final class Attempt implements Graph {
 
   @Override
   public Read open(ReadSpec spec, ReadInput input, Guess guess) {
-    caller.reviewRights();
     return rights.open(raw(), spec, input, guess);
   }
 
   @Override
   public Read openUnfiltered(ReadSpec spec, ReadInput input, Guess guess) {
-    caller.reviewRights();
     return rights.openUnfiltered(raw(), spec, input, guess);
   }
 
@@ -325,7 +329,7 @@ public final class Attempt implements Graph {
   private Read openUnder(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {
     lifeline.check();
     hasRead = true;
-    return joinsNewVertex(input) ? Read.of(null) : reads.open(planned, input, overlay, guess);
+    return joinsNewVertex(input) ? Read.of(null) : source.open(planned, input, overlay, guess);
   }
 
   @Override
@@ -401,7 +405,6 @@ public final class Attempt implements Graph {
     inputs.noteNewNames();
     services.directory().call(names, lifeline).orThrow();
     Catalog latest = services.directory().latestCatalog();
-    caller.reviewRights();
     // Nothing in a checkpoint has a name that is made later.
     if (present == null) {
       catalog.learnNames(latest);
@@ -443,7 +446,9 @@ public final class Attempt implements Graph {
   @Override
   public Management management() {
     requireUpToDate();
-    reads.loseLog();
+    if (source instanceof MovableReads movable) {
+      movable.loseLog();
+    }
     return caller.management(this);
   }
 

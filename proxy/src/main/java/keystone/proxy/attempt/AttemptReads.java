@@ -1,9 +1,7 @@
 package keystone.proxy.attempt;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.read.ReadInput;
@@ -13,30 +11,22 @@ import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.outliers.FilteredFetch;
 import keystone.proxy.read.ReadView;
-import keystone.proxy.read.Speculation;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
-import org.jspecify.annotations.Nullable;
 
-/** An attempt's only way to storage: at its snapshot, which it may move to a later one (I5). */
-final class AttemptReads {
-  private record Cue(ChangedRead read, Runnable action) {}
+/** An attempt's only way to storage, at its snapshot. It remembers nothing for a later check. */
+final class AttemptReads implements ReadSource {
+  /** A read as storage is asked it: with the cutoffs, and the own changes that it must see. */
+  record Resolved(ReadSpec planned, ReadSpec spec, ReadInput input, List<Change> own) {}
 
   private final GraphServices services;
   private final Lifeline lifeline;
   private final MemoryBudget.Account memory;
   private final AttemptCatalog catalog;
   private final Inputs inputs;
-  private final @Nullable Speculation speculation;
   private ReadView view;
-
-  /** Null unless it is expected to run for long. */
-  private @Nullable ReadLog log;
-
-  private @Nullable ChangedRead changed;
-  private @Nullable Cue cue;
 
   /** Takes over the caller's hold on the snapshot. */
   AttemptReads(
@@ -45,14 +35,12 @@ final class AttemptReads {
       MemoryBudget.Account memory,
       AttemptCatalog catalog,
       Inputs inputs,
-      Snapshot snapshot,
-      @Nullable Speculation speculation) {
+      Snapshot snapshot) {
     this.services = services;
     this.lifeline = lifeline;
     this.memory = memory;
     this.catalog = catalog;
     this.inputs = inputs;
-    this.speculation = speculation;
     this.view = viewOf(snapshot);
   }
 
@@ -69,61 +57,30 @@ final class AttemptReads {
     return made;
   }
 
-  /** Starts a read with these changes laid over the snapshot. */
-  Read open(ReadSpec planned, ReadInput input, WriteSet overlay, Guess guess) {
-    if (cue != null && cue.read.isLike(planned, input)) {
-      Runnable action = cue.action;
-      cue = null;
-      action.run();
-    }
+  @Override
+  public Read open(ReadSpec planned, ReadInput input, WriteSet overlay, Guess guess) {
+    return send(resolve(planned, input, overlay), guess);
+  }
+
+  Resolved resolve(ReadSpec planned, ReadInput input, WriteSet overlay) {
     ReadSpec spec = planned.withoutExpired(catalog.drafted());
-    List<Change> own = OwnChanges.seenBy(spec, input, overlay, lifeline);
-    Read presumed =
-        speculation instanceof SpeculativeWrite write
-            ? write.add(spec, input, own.isEmpty() ? guess : Guess.NONE)
-            : null;
-    if (presumed != null) {
-      return presumed;
-    }
-    Read read = inputs.inRepeatableOrder(planned, input, ask(view, spec, input, own, guess));
-    return log == null ? read : log.note(planned, input, own, read);
+    return new Resolved(planned, spec, input, OwnChanges.seenBy(spec, input, overlay, lifeline));
   }
 
-  void startLog() {
-    log = new ReadLog(memory, lifeline);
+  Read send(Resolved read, Guess guess) {
+    return inputs.inRepeatableOrder(
+        read.planned, read.input, ask(view, read.spec, read.input, read.own, guess));
   }
 
-  void loseLog() {
-    if (log != null) {
-      log.lose();
-    }
-  }
-
-  boolean areAllLogged() {
-    return log != null && log.isWhole();
-  }
-
-  void before(ChangedRead read, Runnable action) {
-    cue = new Cue(read, action);
-  }
-
-  @Nullable ChangedRead changed() {
-    return changed;
-  }
-
-  /** Moves to a new snapshot, if its catalog suits and it gives every read the same answer. */
-  boolean tryToMove(Predicate<Catalog> suits) {
+  /** Takes a new snapshot, and goes on there if it passes a test of its catalog and its data. */
+  boolean moveIf(BiPredicate<Catalog, ReadLog.Storage> test) {
     ReadView later = viewOf(services.directory().awaitSnapshot(lifeline));
     ReadView unwanted = later;
     try {
       Catalog newer = later.snapshot().catalog();
-      if (!suits.test(newer)) {
-        return false;
-      }
       ReadLog.Storage storage =
           (spec, input, own) -> ask(later, spec.withoutExpired(newer), input, own, Guess.NONE);
-      changed = requireNonNull(log).moveTo(storage);
-      if (changed != null) {
+      if (!test.test(newer, storage)) {
         return false;
       }
       unwanted = view;

@@ -14,10 +14,13 @@ public interface Caller {
 
   Lifeline lifeline();
 
-  /** What it may do, as of the latest {@link #reviewRights}. */
+  /** What it may do. It reviews itself after every wait. */
   Clearance clearance();
 
-  /** Throws unless it may still do all that it has done. It may block. */
+  /**
+   * For work that goes on without a wait: throws unless it may still do all that it has done. It
+   * may block.
+   */
   void reviewRights();
 
   /** What its procedures and schema commands work through. */

@@ -47,7 +47,6 @@ public final class FinalChanges {
     if (changes.isEmpty() && key == null) {
       return changes;
     }
-    caller.reviewRights();
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, attempt);
     if (key != null) {

@@ -57,11 +57,6 @@ public final class SpeculativeWrite extends Speculation {
   }
 
   @Override
-  public boolean canBeValidated() {
-    return false;
-  }
-
-  @Override
   public boolean mayStandAlone() {
     return true;
   }

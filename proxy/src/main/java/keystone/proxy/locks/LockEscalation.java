@@ -14,6 +14,7 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.change.Change;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.Attempt;
+import keystone.proxy.attempt.Caller;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Contention;
@@ -74,14 +75,14 @@ public final class LockEscalation {
       DirectoryAccess directory,
       Committer committer,
       Contention queues,
-      Lifeline lifeline,
+      Caller caller,
       TransactionMeter meter) {
     this.loop = loop;
     this.directory = directory;
     this.queues = queues;
-    this.lifeline = lifeline;
+    this.lifeline = caller.lifeline();
     this.meter = meter;
-    this.pending = new PendingWrites(loop, directory, committer, lifeline);
+    this.pending = new PendingWrites(loop, directory, committer, lifeline, caller.clearance());
     this.rows = new RowLocks(loop, directory, lifeline);
     this.vertices = new OwnLock(loop, directory, lifeline, false);
     this.turn = new OwnTurn(loop, queues, lifeline);

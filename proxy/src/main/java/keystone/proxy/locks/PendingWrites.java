@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
@@ -34,6 +35,7 @@ public final class PendingWrites {
   private final DirectoryAccess directory;
   private final Committer committer;
   private final Lifeline lifeline;
+  private final Clearance rights;
   private @Nullable Commit commit;
   private Loop.@Nullable Timer expiry;
 
@@ -44,11 +46,16 @@ public final class PendingWrites {
   private boolean whole;
 
   public PendingWrites(
-      Loop loop, DirectoryAccess directory, Committer committer, Lifeline lifeline) {
+      Loop loop,
+      DirectoryAccess directory,
+      Committer committer,
+      Lifeline lifeline,
+      Clearance rights) {
     this.loop = loop;
     this.directory = directory;
     this.committer = committer;
     this.lifeline = lifeline;
+    this.rights = rights;
   }
 
   boolean exist() {
@@ -109,8 +116,9 @@ public final class PendingWrites {
       this.prepared = prepared;
     }
 
-    /** Throws the reason if a termination has aborted it. */
+    /** Throws the reason if a termination has aborted it, or if its user has lost a right to it. */
     public Commit prepared() {
+      rights.requireKept();
       lifeline.check();
       return prepared;
     }

@@ -255,7 +255,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
                 draft,
                 guard,
                 caller.lifeline(),
-                caller::reviewRights,
+                rights(),
                 services.activity()::whyBuildFailed);
         caller.publish(draft, commit::publishAlone);
         caller.effects().note(Extent.ADMINISTRATIVE_CALL);

@@ -53,17 +53,11 @@ public abstract class Speculation {
   /** Waits until it is {@link State#VALIDATED}. That may cost a round trip more. */
   public abstract void validate();
 
-  /** Whether {@link #validate} can succeed at all. */
-  public abstract boolean canBeValidated();
-
   /** Whether {@link #validateAlone} may yet cost less than {@link #validate}. */
   public abstract boolean mayStandAlone();
 
   /** Takes whatever step needs no wait. */
   public void poll() {}
-
-  /** Call it after {@link #validateAlone}, if the client may send another statement. */
-  public void expectAnotherStatement() {}
 
   protected final void enter(State next) {
     state = next;

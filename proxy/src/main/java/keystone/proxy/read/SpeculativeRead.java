@@ -79,11 +79,6 @@ public final class SpeculativeRead extends Speculation {
   }
 
   @Override
-  public boolean canBeValidated() {
-    return true;
-  }
-
-  @Override
   public boolean mayStandAlone() {
     return state() != State.VALIDATED && rechecks == null;
   }
@@ -95,8 +90,10 @@ public final class SpeculativeRead extends Speculation {
     }
   }
 
-  /** Once a flush had passed V, no replica could tell what had changed since. */
-  @Override
+  /**
+   * Call it after {@link #validateAlone}, if the client may send another statement. Once a flush
+   * had passed V, no replica could tell what had changed since.
+   */
   public void expectAnotherStatement() {
     if (state() != State.VALIDATED && !view().isClosed()) {
       lateRecheck = router.schedule(LATE_RECHECK_NANOS, this::recheck);

@@ -9,6 +9,7 @@ import keystone.model.ErrorCode;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.KeyUse;
 import keystone.model.io.Level;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.catalog.SettingGuard;
@@ -36,22 +37,22 @@ public final class CatalogCommit {
   private final CatalogDraft draft;
   private final SettingGuard guard;
   private final Lifeline lifeline;
-  private final Runnable reviewRights;
+  private final Clearance rights;
   private final UniqueBuilds uniques;
 
-  /** Takes the transaction's lifeline, and what throws once its user may no longer commit it. */
+  /** Takes the transaction's lifeline, and its rights. */
   public CatalogCommit(
       Administration administration,
       CatalogDraft draft,
       SettingGuard guard,
       Lifeline lifeline,
-      Runnable reviewRights,
+      Clearance rights,
       UniqueBuilds.Finders finders) {
     this.administration = administration;
     this.draft = draft;
     this.guard = guard;
     this.lifeline = lifeline;
-    this.reviewRights = reviewRights;
+    this.rights = rights;
     this.uniques = new UniqueBuilds(administration, lifeline, finders);
   }
 
@@ -200,6 +201,7 @@ public final class CatalogCommit {
 
   /** Returns the success or the refusal, and throws if it cannot tell. */
   private CommandResult decide(SessionCommand command) {
+    rights.requireKept();
     lifeline.check();
     lifeline.setPastNoReturn(true);
     CommandResult result = administration.tryChange(command);
@@ -210,8 +212,8 @@ public final class CatalogCommit {
   }
 
   private List<SessionCommand> guarded(List<SessionCommand> changes) {
-    // Building and judging may have taken long.
-    reviewRights.run();
+    // It may wait, so it comes before the look at the catalog.
+    rights.requireKept();
     if (!draft.suits(administration.latestCatalog())) {
       throw new StaleSnapshot(
           ErrorCode.CONFLICT, "Someone else has just changed the same part of the schema");

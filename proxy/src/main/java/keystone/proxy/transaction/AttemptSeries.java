@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction's {@link Attempt}s. When one cannot go on at its snapshot, because it lost a
  * conflict or the cluster changed under it, the next replays the {@link History} at a new one, and
- * the client notices only the delay.
+ * the client notices only the delay. Only this class changes the {@link Phase}.
  */
 final class AttemptSeries {
 
@@ -60,19 +60,10 @@ final class AttemptSeries {
   private final GraphServices graph;
   private final @Nullable String checkpoint;
   private AttemptMode mode = AttemptMode.READ_ONLY;
-  private @Nullable Attempt attempt;
-  private DirectoryAccess.@Nullable Request nextSnapshot;
+  private Phase phase = Phase.IDLE;
+  private Stake stake = Stake.NONE;
   private long version;
   private boolean hasCommand;
-
-  /** Null until the current statement or commit has failed. */
-  private @Nullable RetryPolicy retries;
-
-  /** Null until it writes. */
-  private @Nullable LockEscalation locks;
-
-  /** Null until it prepares. */
-  private @Nullable Overtaking overtaking;
 
   AttemptSeries(
       TransactionServices services,
@@ -127,7 +118,7 @@ final class AttemptSeries {
   }
 
   long memoryBytes() {
-    return attempt == null ? 0 : attempt.memoryBytes();
+    return phase instanceof Phase.Begun begun ? begun.attempt().memoryBytes() : 0;
   }
 
   /** Even one that finds nothing to do uses up a key, since its repeat might find something. */
@@ -142,31 +133,25 @@ final class AttemptSeries {
   /** Comes before each statement, with the mode of any attempt that begins from now on. */
   void beginStatement(AttemptMode next) {
     mode = next;
-    if (locks != null) {
-      locks.pending().outdate();
-    }
-    Speculation speculation = speculation();
-    if (speculation != null && !speculation.canBeValidated()) {
+    stake.beginStatement();
+    if (phase instanceof Phase.WritingEarly) {
       // It is replayed at the version that it has waited for. Its writes stay pending meanwhile.
-      requireNonNull(attempt).release();
-      attempt = null;
+      releaseAttempt();
     }
   }
 
   /** Comes after each statement of an explicit transaction, before any wait for the client. */
   void expectClient() {
-    if (locks != null) {
-      locks.pending().startExpiry();
-    }
-    Speculation speculation = speculation();
-    if (speculation != null) {
-      speculation.expectAnotherStatement();
+    stake.expectClient();
+    if (phase instanceof Phase.ReadingEarly(_, SpeculativeRead read)) {
+      read.expectAnotherStatement();
     }
   }
 
   /** Does one statement or commit, on the current attempt or on as many new ones as it takes. */
   <T> T untilItHolds(Supplier<T> work) {
     meter.beginStep();
+    RetryPolicy retries = null;
     IdempotencyKey.Unfinished awaited = null;
     try {
       while (true) {
@@ -175,9 +160,12 @@ final class AttemptSeries {
           lifeline.check();
           return work.get();
         } catch (RetryReason reason) {
-          awaitRetry(reason, graph.loop().nowNanos() - begunNanos);
+          long ranNanos = graph.loop().nowNanos() - begunNanos;
+          retries = retries == null ? new RetryPolicy(graph.loop()) : retries;
+          awaitRetry(retries, reason, ranNanos);
         } catch (IdempotencyKey.Unfinished unfinished) {
           awaited = unfinished;
+          retries = null;
           awaitFirstCall(unfinished);
         }
       }
@@ -185,39 +173,35 @@ final class AttemptSeries {
       // "Rolled back" would seem to be said of the first call too.
       throw awaited != null && e.code() == ErrorCode.TIMED_OUT ? awaited : e;
     } finally {
-      retries = null;
       meter.endStep();
-      if (locks != null) {
-        locks.endStep();
-      }
-      if (overtaking != null) {
-        overtaking.endStep();
-      }
+      stake.endStep();
     }
   }
 
   /** The attempt that a statement or a commit may build on, which is begun if need be. */
   Attempt current() {
-    if (attempt == null) {
-      Snapshot snapshot =
-          checkpoint == null
-              ? requestSnapshot().await()
-              : services.checkpoints().open(checkpoint, lifeline);
-      nextSnapshot = null;
-      version = snapshot.version();
-      return begin(snapshot, null);
-    }
-    Speculation speculation = attempt.speculation();
-    if (speculation != null && speculation.canBeValidated()) {
-      // Another statement has followed after all.
-      speculation.validate();
-      version = attempt.snapshot().version();
-    }
-    return attempt;
+    return switch (phase) {
+      case Phase.Running(Attempt attempt) -> attempt;
+      case Phase.WritingEarly(Attempt attempt, _) -> attempt;
+      case Phase.ReadingEarly(Attempt attempt, SpeculativeRead speculation) -> {
+        // Another statement has followed after all.
+        speculation.validate();
+        version = attempt.snapshot().version();
+        phase = new Phase.Running(attempt);
+        yield attempt;
+      }
+      case Phase.Idle _, Phase.Asking _ -> catchUp(begin());
+      case Phase.Retrying(RetryPolicy retries) -> catchUp(heeding(retries, begin()));
+      case Phase.Released _, Phase.Closed _ -> {
+        lifeline.check();
+        throw new IllegalStateException("the transaction has ended");
+      }
+    };
   }
 
   /**
-   * Asks for the version. Returns a way to run without it, for {@link #begin}, if one would gain.
+   * Asks for the first statement's version. If that would gain, it begins an attempt without it,
+   * for {@link #earlyAttempt}, and returns what must validate that.
    */
   @Nullable Speculation speculate(boolean writes) {
     if (checkpoint != null) {
@@ -231,17 +215,21 @@ final class AttemptSeries {
       return null;
     }
     if (writes) {
-      return new SpeculativeWrite(known, request);
+      SpeculativeWrite write = new SpeculativeWrite(known, request);
+      phase = new Phase.WritingEarly(newAttempt(known, write), request);
+      return write;
     }
     if (request.hasArrived()) {
       return null;
     }
-    nextSnapshot = null;
-    return new SpeculativeRead(graph.reads(), known, request, meter);
+    SpeculativeRead read = new SpeculativeRead(graph.reads(), known, request, meter);
+    phase = new Phase.ReadingEarly(newAttempt(known, read), read);
+    return read;
   }
 
-  Attempt begin(Speculation speculation) {
-    return begin(speculation.known(), speculation);
+  /** Readies the attempt that {@link #speculate} has begun. A failure needs validating too. */
+  Attempt earlyAttempt() {
+    return catchUp(latest());
   }
 
   boolean readsCheckpoint() {
@@ -277,17 +265,7 @@ final class AttemptSeries {
   }
 
   LockEscalation locks() {
-    if (locks == null) {
-      locks =
-          new LockEscalation(
-              graph.loop(),
-              graph.directory(),
-              services.committer(),
-              services.contention(),
-              lifeline,
-              meter);
-    }
-    return locks;
+    return held().locks();
   }
 
   boolean mayPrepareEarly() {
@@ -308,10 +286,7 @@ final class AttemptSeries {
     if (changes.isEmpty()) {
       return false;
     }
-    if (overtaking == null) {
-      overtaking = new Overtaking(graph.loop(), meter, locks());
-    }
-    overtaking.prepare(current, changes, history.isReplayable());
+    held().overtaking().prepare(current, changes, history.isReplayable());
     return true;
   }
 
@@ -323,10 +298,10 @@ final class AttemptSeries {
   /** Prepares the key's record alone, in an attempt that takes the current one's place. */
   PendingWrites.Claim prepareKey(KeyUse.@Nullable Build build) {
     IdempotencyKey key = requireNonNull(idempotencyKey);
-    releaseAttempt();
+    release();
     Snapshot snapshot = graph.directory().awaitSnapshot(lifeline);
     Attempt alone = new Attempt(graph, client, inputs, snapshot, AttemptMode.READ_WRITE, null);
-    attempt = alone;
+    phase = new Phase.Running(alone);
     key.requireUnused(alone);
     locks().prepare(alone, alone.finalChanges().all(key, build), history.isReplayable());
     return requireNonNull(locks().pending().claim());
@@ -338,37 +313,36 @@ final class AttemptSeries {
 
   /** The attempt in which a statement has just succeeded. */
   Attempt latest() {
-    return requireNonNull(attempt);
+    if (phase instanceof Phase.Begun begun) {
+      return begun.attempt();
+    }
+    throw new IllegalStateException("no statement has succeeded");
   }
 
   /** Whether a commit has anything to do. */
   boolean hasChanges() {
-    return attempt != null
-        && (!attempt.writes().isEmpty() || attempt.changesCatalog() || usesKeyForCommand());
+    return phase instanceof Phase.Begun begun
+        && !(begun instanceof Phase.Released)
+        && (!begun.attempt().writes().isEmpty()
+            || begun.attempt().changesCatalog()
+            || usesKeyForCommand());
   }
 
   /** Lets go of snapshots, memory and pending writes. It never blocks. */
   void release() {
-    cancelNextSnapshot();
-    releaseAttempt();
+    leaveFor(phase.released());
   }
 
   void close() {
-    release();
-    attempt = null;
-    if (locks != null) {
-      locks.close();
-    }
+    leaveFor(Phase.CLOSED);
+    stake.close();
     meter.close();
     services.watchdog().forget(lifeline);
   }
 
   /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
-  private void awaitRetry(RetryReason reason, long ranNanos) {
+  private void awaitRetry(RetryPolicy retries, RetryReason reason, long ranNanos) {
     dropAttempt();
-    if (retries == null) {
-      retries = new RetryPolicy(graph.loop());
-    }
     boolean mayRetry =
         history.isReplayable()
             && (!(reason instanceof NoRoom full) || meter.tryToWaitForRoom(full.isLasting()));
@@ -380,9 +354,13 @@ final class AttemptSeries {
         locks().escalate(conflict, ranNanos);
       }
       case Retry.GiveUp() -> {
-        cancelNextSnapshot();
+        release();
         throw reason;
       }
+    }
+    // Only a first failure leaves a version on request, and that one teaches nothing.
+    if (phase instanceof Phase.Idle) {
+      phase = new Phase.Retrying(retries);
     }
     client.clearance().forgetNeeds();
     services.outcomes().replays++;
@@ -394,43 +372,71 @@ final class AttemptSeries {
       throw unfinished;
     }
     dropAttempt();
-    cancelNextSnapshot();
-    retries = null;
-    if (locks != null) {
-      locks.endStep();
-    }
+    release();
+    stake.giveWay();
     lifeline.sleepForJob(IdempotencyKey.Unfinished.PAUSE_NANOS);
     client.clearance().forgetNeeds();
   }
 
   private void dropAttempt() {
     meter.stop();
+    stake.abortWrites();
     releaseAttempt();
-    attempt = null;
+  }
+
+  private void releaseAttempt() {
+    if (phase instanceof Phase.Begun begun) {
+      phase = begun.withoutAttempt();
+      begun.attempt().release();
+    }
+  }
+
+  /** The phase changes first, since a termination may wake the transaction's own fiber in here. */
+  private void leaveFor(Phase next) {
+    Phase left = phase;
+    phase = next;
+    stake.abortWrites();
+    left.letGo();
   }
 
   private void pause(long nanos) {
-    cancelNextSnapshot();
+    release();
     RetryPolicy.pause(nanos, lifeline);
   }
 
-  private Attempt begin(Snapshot snapshot, @Nullable Speculation speculation) {
-    Attempt fresh = new Attempt(graph, client, inputs, snapshot, mode, speculation);
-    attempt = fresh;
-    if (retries != null && retries.forgoesBlindness()) {
+  /** Waits for a version, and begins an attempt at it. */
+  private Attempt begin() {
+    Snapshot snapshot =
+        checkpoint == null
+            ? requestSnapshot().await()
+            : services.checkpoints().open(checkpoint, lifeline);
+    version = snapshot.version();
+    Attempt fresh = newAttempt(snapshot, null);
+    phase = new Phase.Running(fresh);
+    return fresh;
+  }
+
+  private Attempt newAttempt(Snapshot snapshot, @Nullable Speculation speculation) {
+    return new Attempt(graph, client, inputs, snapshot, mode, speculation);
+  }
+
+  /** Guards a new attempt against what made the earlier ones fail. */
+  private static Attempt heeding(RetryPolicy retries, Attempt fresh) {
+    if (retries.forgoesBlindness()) {
       fresh.writes().noteCatalogRead();
     }
-
-    Administration.requireFormed(snapshot);
-    requireRestored(snapshot.catalog(), speculation != null);
-    meter.start();
-    client.reviewRights();
-    if (retries != null && retries.expectsLongRun()) {
+    if (retries.expectsLongRun()) {
       fresh.logReads();
     }
-    if (overtaking != null) {
-      overtaking.guide(fresh);
-    }
+    return fresh;
+  }
+
+  /** Brings a new attempt to where the client believes the transaction to be. */
+  private Attempt catchUp(Attempt fresh) {
+    Administration.requireFormed(fresh.snapshot());
+    requireRestored(fresh.snapshot().catalog(), fresh.speculation() != null);
+    meter.start();
+    stake.guide(fresh);
     if (idempotencyKey != null) {
       client.clearance().admitKey();
       fresh.requireUnused(idempotencyKey);
@@ -447,30 +453,33 @@ final class AttemptSeries {
     RestoreFence.requireLifted(catalog);
   }
 
-  private @Nullable Speculation speculation() {
-    return attempt == null ? null : attempt.speculation();
-  }
-
   private DirectoryAccess.Request requestSnapshot() {
-    if (nextSnapshot == null) {
-      nextSnapshot = graph.directory().requestSnapshot(lifeline);
-    }
-    return nextSnapshot;
+    return switch (phase) {
+      case Phase.Asking(DirectoryAccess.Request request) -> request;
+      case Phase.Idle _, Phase.Retrying _ -> {
+        DirectoryAccess.Request request = graph.directory().requestSnapshot(lifeline);
+        phase = new Phase.Asking(request);
+        yield request;
+      }
+      case Phase.Begun _, Phase.Closed _ ->
+          throw new IllegalStateException("it has had its version");
+    };
   }
 
-  private void cancelNextSnapshot() {
-    if (nextSnapshot != null) {
-      nextSnapshot.cancel();
-      nextSnapshot = null;
+  private Stake.Held held() {
+    if (stake instanceof Stake.Held held) {
+      return held;
     }
-  }
-
-  private void releaseAttempt() {
-    if (locks != null) {
-      locks.pending().abort();
-    }
-    if (attempt != null) {
-      attempt.release();
-    }
+    LockEscalation locks =
+        new LockEscalation(
+            graph.loop(),
+            graph.directory(),
+            services.committer(),
+            services.contention(),
+            client,
+            meter);
+    Stake.Held held = new Stake.Held(locks, new Overtaking(graph.loop(), meter, locks));
+    stake = held;
+    return held;
   }
 }

@@ -75,7 +75,7 @@ final class StatementRun implements Supplier<Summary> {
 
   private Summary runSpeculatively(Speculation speculation) {
     try {
-      Summary summary = runOn(attempts.begin(speculation));
+      Summary summary = runOn(attempts.earlyAttempt());
       validate(speculation);
       return summary;
     } catch (RuntimeException e) {

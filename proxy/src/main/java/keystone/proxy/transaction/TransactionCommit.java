@@ -41,7 +41,7 @@ final class TransactionCommit {
   /** Makes one try, and returns the transaction's version. */
   long publish() {
     attempts.current().writes().requireNoBreach();
-    // It may wait, and an early prepare lapse meanwhile.
+    // Ahead of the claim, since it may wait, and an early prepare must lapse meanwhile.
     client.reviewRights();
     PendingWrites pending = attempts.locks().pending();
     if (!pending.areReady()) {
@@ -50,10 +50,6 @@ final class TransactionCommit {
     PendingWrites.Claim writes = pending.claim();
     Attempt attempt = attempts.current();
     client.calls().requireNoneLeftOut();
-    if (writes != null) {
-      // The prepare may have taken long.
-      attempts.client.reviewRights();
-    }
     if (writes != null || attempt.changesCatalog()) {
       attempts.noteVersion(
           writes == null || attempt.changesCatalog()
@@ -84,7 +80,7 @@ final class TransactionCommit {
               draft,
               guard,
               client.lifeline(),
-              client::reviewRights,
+              client.clearance(),
               client.services().activity()::whyBuildFailed);
       if (writes != null) {
         return client.publish(draft, () -> commit.publishWith(writes, attempt.writes()));

@@ -3,6 +3,8 @@ package keystone.sim.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.proxy.access.Identity;
@@ -10,6 +12,7 @@ import keystone.proxy.transaction.Transaction;
 import keystone.query.PreparedStatement;
 import keystone.runtime.Fiber;
 import keystone.wire.storage.Prepare;
+import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +63,74 @@ final class ChangedRightsTest {
     cluster.simulation.runFor(PROMISE);
     cluster.losesTicks = false;
     assertThat(cluster.await(commit)).startsWith("SIGN_IN_EXPIRED");
+  }
+
+  @Test
+  void aRightThatIsLostDuringThePrepareStopsTheCommit() {
+    OpenTransaction open = begin();
+    open.run("CREATE (:Note)");
+    cluster.messages.clear();
+    cluster.losesPrepares = _ -> true;
+    CompletableFuture<String> commit = open.startCommit();
+    cluster.runUntil(() -> cluster.messages.stream().anyMatch(Prepare.class::isInstance));
+    change("setUser('ana', {role: 'read'})");
+    cluster.losesPrepares = _ -> false;
+
+    assertThat(cluster.await(commit)).startsWith("FORBIDDEN");
+    assertThat(run("MATCH (n:Note) RETURN count(n)")).isEqualTo("[1]");
+  }
+
+  @Test
+  void aRightThatIsLostDuringAnotherBuildStopsADeclaration() {
+    run("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS UNIQUE");
+    run("CREATE (:Person {id: 1, mail: 'm', phone: 'p'})");
+    run("GRANT ROLE admin TO ana");
+    String mail = "CREATE CONSTRAINT mail IF NOT EXISTS FOR (p:Person) REQUIRE p.mail IS UNIQUE";
+    cluster.simulation.network().setTap((_, _, message) -> !(message instanceof Read));
+    var build =
+        new OpenTransaction(cluster, 0, root)
+            .start(it -> CalmCluster.autoCommit(it, mail, Map.of()));
+    cluster.runUntil(() -> !cluster.catalog().uniques().isEmpty());
+    OpenTransaction open = begin();
+    open.run(mail);
+    open.run("CREATE CONSTRAINT phone FOR (p:Person) REQUIRE p.phone IS UNIQUE");
+    CompletableFuture<String> commit = open.startCommit();
+    cluster.simulation.runFor(PROMISE);
+    change("assignRoles(['admin'], ['ana'], false)");
+    assertThat(commit).isNotDone();
+    cluster.simulation.network().setTap((_, _, _) -> true);
+
+    cluster.await(build);
+    assertThat(cluster.await(commit)).startsWith("FORBIDDEN");
+    assertThat(cluster.catalog().uniques()).hasSize(1);
+  }
+
+  /** The wait goes round the lifeline, and no checkpoint follows it. */
+  @Test
+  void noWaitLeavesAStatementWithItsOldRights() {
+    CompletableFuture<Boolean> changed = new CompletableFuture<>();
+    List<Boolean> hides = new ArrayList<>();
+    CompletableFuture<String> outcome =
+        begin()
+            .start(transaction -> {
+              PreparedStatement waiting =
+                  new AlteredStatement(
+                      transaction.prepare("RETURN 1"),
+                      graph -> {
+                        hides.add(graph.visibility().hidesAnything());
+                        Fiber.await(changed);
+                        hides.add(graph.visibility().hidesAnything());
+                        return graph;
+                      });
+              transaction.run(waiting, Map.of(), _ -> {});
+              return "ok";
+            });
+    cluster.runUntil(() -> !hides.isEmpty());
+    change("setUser('ana', {labels: ['Note']})");
+    changed.complete(true);
+
+    assertThat(cluster.await(outcome)).isEqualTo("ok");
+    assertThat(hides).containsExactly(false, true);
   }
 
   @ParameterizedTest
