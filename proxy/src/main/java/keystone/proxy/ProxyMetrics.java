@@ -72,6 +72,7 @@ final class ProxyMetrics {
     out.histograms("proxy_transaction_seconds", "The life of transactions.", "kind")
         .add("read", outcomes.reads())
         .add("write", outcomes.writes());
+    outcomes.stages().addTo(out);
     Readings.Metric errors = out.counters("proxy_errors", "Errors sent to clients.", "code");
     for (ErrorCode code : ErrorCode.values()) {
       errors.add(code.name().toLowerCase(Locale.ROOT), outcomes.failures(code));

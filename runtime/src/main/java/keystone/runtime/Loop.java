@@ -48,6 +48,10 @@ public interface Loop extends Executor {
   /** What decides how long this loop holds back its next turn. */
   Pacer pacer();
 
+  default Stalls stalls() {
+    return Stalls.NONE;
+  }
+
   /** A scheduled task. */
   interface Timer {
     /** Keeps the task from running, if it has not yet. */

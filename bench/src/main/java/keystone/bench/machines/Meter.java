@@ -27,6 +27,12 @@ final class Meter {
   private static final Pattern COUNTER =
       Pattern.compile("^keystone_(\\w+)_total(?:\\{.*\\})? (\\S+)$", Pattern.MULTILINE);
 
+  /** The times whose label is kept. */
+  private static final Pattern TIME =
+      Pattern.compile(
+          "^keystone_(proxy_slow_\\w+_seconds|loop_stall_seconds)_(?:total|sum)\\{\\w+=\"(.+)\"\\} (\\S+)$",
+          Pattern.MULTILINE);
+
   private static final int SENT_PACKETS_COLUMN = 10;
 
   private final Machine machine;
@@ -87,11 +93,23 @@ final class Meter {
         .running(Machine.name(role, host))
         .flatMap(process -> process.info().totalCpuDuration())
         .ifPresent(used -> counters.put(Sample.CPU_SECONDS, used.toNanos() / 1e9));
+    counters.putAll(
+        countersIn(metrics(Endpoint.address(machine.plan.address(host, Port.monitorOf(role))))));
+    return counters;
+  }
+
+  /** Each by its name, with all labels added up, and a time as {@code NAME:LABEL} too. */
+  static Map<String, Double> countersIn(String metrics) {
+    Map<String, Double> counters = new TreeMap<>();
     COUNTER
-        .matcher(metrics(Endpoint.address(machine.plan.address(host, Port.monitorOf(role)))))
+        .matcher(metrics)
         .results()
         .filter(line -> !line.group(1).startsWith("team_"))
         .forEach(line -> counters.merge(line.group(1), Double.valueOf(line.group(2)), Double::sum));
+    TIME.matcher(metrics)
+        .results()
+        .forEach(line ->
+            counters.put(line.group(1) + ":" + line.group(2), Double.valueOf(line.group(3))));
     return counters;
   }
 

@@ -130,7 +130,7 @@ final class Summary {
     String rates = "%-50s %12s %12s %10s%n";
     out.printf(rates, "servers", "a second", "a traversal", "a write");
     total.forEach((key, value) -> {
-      if (key.contains(" ") && value > 0) {
+      if (key.contains(" ") && value > 0 && !SlowShares.shows(key)) {
         boolean cpu = key.endsWith(" " + Sample.CPU_SECONDS);
         String format = cpu ? "%.0f us" : "%.3f";
         double scaled = cpu ? value * 1e6 : value;
@@ -142,6 +142,7 @@ final class Summary {
             cpu ? "" : number(format, scaled / writes));
       }
     });
+    SlowShares.print(total, out);
   }
 
   /** A kind of ticks among all: on average, and on the machine that has most. */

@@ -39,6 +39,11 @@ final class NoCache extends ForwardingBlobStore implements CachingBlobStore {
   }
 
   @Override
+  public boolean hasCopy(String name, long offset, int length) {
+    return false;
+  }
+
+  @Override
   public long cachedBytes(String name) {
     return 0;
   }

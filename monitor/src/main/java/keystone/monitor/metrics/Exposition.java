@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import keystone.runtime.Build;
 import keystone.runtime.Durations;
 import keystone.runtime.Readings;
+import keystone.runtime.Stalls;
 
 /**
  * Writes readings in Prometheus's text format, with the JVM's own. The first scrape loads this
@@ -54,6 +55,7 @@ final class Exposition {
     readings
         .gauges("build", "Always 1. Its label is the version of this process.", "version")
         .add(Build.VERSION, 1);
+    Stalls.addTo(readings);
     MetricSnapshots all =
         new MetricSnapshots(
             Stream.concat(

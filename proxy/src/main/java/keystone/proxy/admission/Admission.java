@@ -7,6 +7,7 @@ import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
 import keystone.proxy.waiting.Sweeper;
 import keystone.runtime.FairQueue;
 import keystone.runtime.Loop;
@@ -228,7 +229,8 @@ public final class Admission {
       Waiter waiter = new Waiter(this, lifeline, nowNanos);
       FairQueue<Waiter>.Ticket ticket = enqueue(waiter);
       try {
-        lifeline.awaitCluster(() -> waiter.admitted || waiter.refused, "the proxy to have room");
+        lifeline.awaitCluster(
+            Stage.ADMISSION, () -> waiter.admitted || waiter.refused, "the proxy to have room");
       } catch (RuntimeException e) {
         if (waiter.admitted) {
           leave();

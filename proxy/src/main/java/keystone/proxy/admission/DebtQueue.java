@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
 
 /**
@@ -73,7 +74,8 @@ final class DebtQueue {
             Math.max(0, sinceNanos + Lifeline.PATIENCE_NANOS - loop.nowNanos()), lifeline::wake);
     try {
       while (true) {
-        lifeline.await(() -> line.getFirst().equals(lifeline) || isOverdue.getAsBoolean());
+        lifeline.await(
+            Stage.ADMISSION, () -> line.getFirst().equals(lifeline) || isOverdue.getAsBoolean());
         long nowNanos = loop.nowNanos();
         if (isOverdue.getAsBoolean()) {
           account.pay(cpuNanos, coldReads, nowNanos);
@@ -93,7 +95,7 @@ final class DebtQueue {
             && (mayRefuse(nowNanos) || waitedNanos >= Lifeline.PATIENCE_NANOS)) {
           throw refusal();
         }
-        lifeline.sleep(Math.clamp(waitNanos, MIN_NAP_NANOS, MAX_NAP_NANOS));
+        lifeline.sleep(Stage.ADMISSION, Math.clamp(waitNanos, MIN_NAP_NANOS, MAX_NAP_NANOS));
         reviewLimits.run();
       }
     } finally {

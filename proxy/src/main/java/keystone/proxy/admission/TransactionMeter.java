@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Meter;
+import keystone.proxy.waiting.Stage;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -298,7 +299,7 @@ public final class TransactionMeter implements Meter {
     stepExcused = stepExcused || yields;
     long sleepNanos = yields ? longReads.spend(nanos, loop.epochMillis()) : 0;
     if (sleepNanos > 0) {
-      withoutPlace(() -> lifeline.sleep(sleepNanos));
+      withoutPlace(() -> lifeline.sleep(Stage.ADMISSION, sleepNanos));
     }
   }
 

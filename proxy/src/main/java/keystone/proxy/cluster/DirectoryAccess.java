@@ -16,6 +16,7 @@ import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FenceHistory;
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
@@ -143,7 +144,7 @@ public final class DirectoryAccess {
 
     /** Gives the same snapshot each time. */
     public Snapshot await() {
-      lifeline.awaitCluster(waiters, "the directory to give a version");
+      lifeline.awaitCluster(Stage.VERSION, waiters, "the directory to give a version");
       return waiters.snapshot();
     }
 

@@ -13,6 +13,7 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.change.Change;
 import keystone.proxy.retry.Conflict;
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,7 @@ public final class Contention {
     join(turn);
     try {
       turn.lifeline.awaitCluster(
-          () -> turn.granted, "other transactions that change the same data");
+          Stage.CONTENTION, () -> turn.granted, "other transactions that change the same data");
     } catch (RuntimeException e) {
       turn.close();
       throw e;
@@ -135,7 +136,7 @@ public final class Contention {
     }
     join(turn);
     try (turn) {
-      turn.lifeline.awaitAtMost(leftNanos, () -> turn.granted);
+      turn.lifeline.awaitAtMost(Stage.CONTENTION, leftNanos, () -> turn.granted);
     }
   }
 

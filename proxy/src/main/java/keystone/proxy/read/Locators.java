@@ -22,6 +22,7 @@ import keystone.model.read.ReadSpec;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.locate.RecentValues;
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.locate.Locate;
@@ -217,7 +218,9 @@ final class Locators {
       requests += asked.size();
       try {
         lifeline.awaitAtMost(
-            ReadLinks.FIRST_PATIENCE_NANOS, () -> asked.stream().allMatch(Question::isOver));
+            Stage.READ_TRIP,
+            ReadLinks.FIRST_PATIENCE_NANOS,
+            () -> asked.stream().allMatch(Question::isOver));
       } finally {
         asked.forEach(question -> inFlight.remove(question.id));
       }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
 
 /** Decides whether and when one statement, commit or piece of the system's work runs again. */
@@ -96,7 +97,7 @@ public final class RetryPolicy {
   /** Waits out a {@link Retry}'s pause. None does not even end the fiber's turn. */
   public static void pause(long nanos, Lifeline lifeline) {
     if (nanos > 0) {
-      lifeline.sleep(nanos);
+      lifeline.sleep(Stage.CONTENTION, nanos);
     }
   }
 

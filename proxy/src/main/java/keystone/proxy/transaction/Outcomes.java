@@ -1,6 +1,7 @@
 package keystone.proxy.transaction;
 
 import keystone.model.ErrorCode;
+import keystone.proxy.waiting.StageTimes;
 import keystone.runtime.Durations;
 
 /** How one loop's transactions have ended. Only that loop may touch it. */
@@ -8,6 +9,7 @@ public final class Outcomes {
   private final Durations reads = new Durations();
   private final Durations writes = new Durations();
   private final long[] failures = new long[ErrorCode.values().length];
+  private final StageTimes stages = new StageTimes();
   long replays;
   long lateEdges;
 
@@ -18,6 +20,10 @@ public final class Outcomes {
 
   public Durations writes() {
     return writes;
+  }
+
+  public StageTimes stages() {
+    return stages;
   }
 
   public long failures(ErrorCode code) {

@@ -18,6 +18,8 @@ import keystone.proxy.management.AdministrativeCalls;
 import keystone.proxy.management.Roster;
 import keystone.proxy.transaction.ResultBuffer.Hold;
 import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Stage;
+import keystone.proxy.waiting.Timeline;
 import keystone.query.PreparedStatement;
 import keystone.query.PreparedStatement.Kind;
 import keystone.query.graph.OpenTransaction;
@@ -70,6 +72,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     this.forecast = new Forecast(services.habits());
     this.lifeline = attempts.lifeline;
     this.history = attempts.history;
+    services.outcomes().stages().begin(lifeline);
     this.number = services.open().add(this);
   }
 
@@ -148,7 +151,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     TransactionMeter meter = attempts.meter;
     boolean wasRunning = meter.stop();
     meter.excuseStep();
-    lifeline.await(ready);
+    lifeline.await(Stage.CLIENT, ready);
     if (wasRunning) {
       meter.start();
     }
@@ -171,10 +174,14 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       bill.settle();
       services.open().remove(number);
       long nanos = loop.nowNanos() - lifeline.startNanos();
+      // Its batches wait on lifelines of their own.
+      Stage rest = batches == null ? Stage.RUNNING : Stage.OTHER;
+      Timeline timeline = services.outcomes().stages().end(lifeline, rest, nanos);
       if (attempts.version() > 0) {
+        services.outcomes().stages().count(timeline, wroteData);
         (wroteData ? services.outcomes().writes() : services.outcomes().reads()).record(nanos);
       }
-      services.slowLog().ended(identity, text, nanos);
+      services.slowLog().ended(identity, text, nanos, timeline);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import keystone.cypher.parse.Redaction;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Identity;
+import keystone.proxy.waiting.Timeline;
 import keystone.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ public final class SlowLog {
     this.lastNanos = loop.nowNanos() - GAP_NANOS;
   }
 
-  void ended(Identity identity, String lastStatement, long nanos) {
+  void ended(Identity identity, String lastStatement, long nanos, Timeline timeline) {
     if (nanos < SLOW_NANOS) {
       return;
     }
@@ -42,6 +43,7 @@ public final class SlowLog {
         .addKeyValue("user", identity)
         .addKeyValue("team", identity.team())
         .addKeyValue("millis", NANOSECONDS.toMillis(nanos))
+        .addKeyValue("stages", timeline.describe())
         .log(
             "{} ms ({} more not shown), {}",
             NANOSECONDS.toMillis(nanos),

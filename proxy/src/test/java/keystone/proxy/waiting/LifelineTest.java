@@ -44,6 +44,6 @@ class LifelineTest {
   }
 
   private Fiber startWaiting() {
-    return Fiber.start(loop, () -> results.add(lifeline.tryAwaitCluster(() -> ready)));
+    return Fiber.start(loop, () -> results.add(lifeline.tryAwaitCluster(Stage.OTHER, () -> ready)));
   }
 }

@@ -42,6 +42,7 @@ import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
@@ -234,6 +235,14 @@ final class CalmCluster {
 
   Catalog catalog() {
     return observer.image().catalog();
+  }
+
+  ClusterImage image() {
+    return observer.image();
+  }
+
+  ProxyLoop proxy(int proxy) {
+    return (ProxyLoop) databases.get(proxy);
   }
 
   void setClockError(int proxy, Duration error) {

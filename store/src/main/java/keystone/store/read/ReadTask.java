@@ -87,6 +87,11 @@ public final class ReadTask {
     }
   }
 
+  /** After an attempt that gave no reply: whether it waits for more than the disk cache. */
+  public boolean waitsForBucket() {
+    return fetches != null && fetches.askedBucket();
+  }
+
   /** After an attempt that gave no reply: completes, normally, when it is worth trying again. */
   public CompletableFuture<Void> loaded() {
     return loading == null ? CompletableFuture.completedFuture(null) : loading;

@@ -122,6 +122,11 @@ public final class Fetches {
     return true;
   }
 
+  /** Whether the latest round needed more than the disk cache. */
+  public boolean askedBucket() {
+    return lastRound != null && lastRound.asksBucket();
+  }
+
   /** Lets go of all that was fetched, but for footers. */
   public void forgetPages() {
     if (held != null) {

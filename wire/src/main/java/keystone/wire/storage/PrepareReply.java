@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Message;
 import keystone.wire.directory.LogPosition;
 
@@ -14,6 +15,7 @@ import keystone.wire.directory.LogPosition;
  * @param part the number of the {@link Prepare.Part} that is answered
  * @param coldReads how many pieces the node had to fetch to check the read-set entries
  * @param positions of a prepared one: where its replicas' logs have reached (P7)
+ * @param nodeTimes its {@link NodeTime}s, from {@link Level#THIRD} on
  */
 public record PrepareReply(
     int partition,
@@ -21,7 +23,8 @@ public record PrepareReply(
     int part,
     Status status,
     int coldReads,
-    List<LogPosition> positions)
+    List<LogPosition> positions,
+    long nodeTimes)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -58,14 +61,16 @@ public record PrepareReply(
     NO_ROOM_SOON
   }
 
-  public PrepareReply(Prepare answered, Status status, int coldReads, List<LogPosition> positions) {
+  public PrepareReply(
+      Prepare answered, Status status, int coldReads, List<LogPosition> positions, long nodeTimes) {
     this(
         answered.partition(),
         answered.id(),
         answered.part().number(),
         status,
         coldReads,
-        positions);
+        positions,
+        nodeTimes);
   }
 
   public static PrepareReply read(ByteReader in) {
@@ -75,7 +80,8 @@ public record PrepareReply(
         in.readVarInt(),
         in.readEnum(STATUSES),
         in.readVarInt(),
-        in.readList(LogPosition::read));
+        in.readList(LogPosition::read),
+        in.has(Level.THIRD) ? in.readVarLong() : 0);
   }
 
   @Override
@@ -91,5 +97,8 @@ public record PrepareReply(
     out.writeEnum(status);
     out.writeVarInt(coldReads);
     out.writeList(positions, LogPosition::write);
+    if (out.has(Level.THIRD)) {
+      out.writeVarLong(nodeTimes);
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.model.read.Rows;
 import keystone.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     to ask than another
  * @param coldReads how many pieces the node had to fetch from its disk cache or the blob store
  * @param workMicros how long the node worked on it
+ * @param nodeTimes its {@link NodeTime}s, from {@link Level#THIRD} on
  */
 public record ReadReply(
     long requestId,
@@ -32,7 +34,8 @@ public record ReadReply(
     @Nullable ReadCursor next,
     boolean resident,
     int coldReads,
-    int workMicros)
+    int workMicros,
+    long nodeTimes)
     implements Message {
   /** A reply whose work has not been timed. */
   public ReadReply(
@@ -44,7 +47,7 @@ public record ReadReply(
       @Nullable ReadCursor next,
       boolean resident,
       int coldReads) {
-    this(requestId, rows, unchangedSince, pending, refused, next, resident, coldReads, 0);
+    this(requestId, rows, unchangedSince, pending, refused, next, resident, coldReads, 0, 0);
   }
 
   /** The reply of a node that keeps all its data in memory, about data that has never changed. */
@@ -103,13 +106,23 @@ public record ReadReply(
         in.readOptional(ReadCursor::read),
         in.readBoolean(),
         in.readVarInt(),
-        in.readVarInt());
+        in.readVarInt(),
+        in.has(Level.THIRD) ? in.readVarLong() : 0);
   }
 
-  public ReadReply withWork(long nanos) {
-    int micros = Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE);
+  public ReadReply timed(long workNanos, long times) {
+    int micros = Math.clamp(workNanos / 1000, 0, Integer.MAX_VALUE);
     return new ReadReply(
-        requestId, rows, unchangedSince, pending, refused, next, resident, coldReads, micros);
+        requestId,
+        rows,
+        unchangedSince,
+        pending,
+        refused,
+        next,
+        resident,
+        coldReads,
+        micros,
+        times);
   }
 
   @Override
@@ -128,5 +141,8 @@ public record ReadReply(
     out.writeBoolean(resident);
     out.writeVarInt(coldReads);
     out.writeVarInt(workMicros);
+    if (out.has(Level.THIRD)) {
+      out.writeVarLong(nodeTimes);
+    }
   }
 }

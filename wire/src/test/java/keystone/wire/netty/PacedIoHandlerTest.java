@@ -8,6 +8,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import keystone.runtime.Pacer;
+import keystone.runtime.Stalls;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,8 @@ final class PacedIoHandlerTest {
                     Sockets.ioHandlers().newHandler(executor),
                     (_, _) -> holdNanos,
                     sleptNanos::complete,
-                    new AtomicLong()));
+                    new AtomicLong(),
+                    new Stalls("test")));
     try {
       loop.execute(() -> {
         var _ = loop.schedule(() -> {}, timer, HOURS);
