@@ -38,7 +38,7 @@ final class MonitorPortTest {
     assertThatThrownBy(() -> cluster.query("RETURN 1 / 0")).isInstanceOf(ClientException.class);
 
     await(() -> total(all, writes) == writesBefore + 5);
-    assertThat(total(all, "keystone_proxy_stage_seconds_count{stage=\"commit\"}"))
+    assertThat(total(all, "keystone_proxy_stage_seconds_count{stage=\"prepare_sync\"}"))
         .isGreaterThanOrEqualTo(5);
     assertThat(total(all, logged) - loggedBefore).isGreaterThan(2 * 5 * 1000);
     assertThat(total(all, "keystone_proxy_errors_total{code=\"arithmetic\"}")).isOne();

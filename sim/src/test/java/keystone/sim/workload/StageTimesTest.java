@@ -27,6 +27,20 @@ final class StageTimesTest {
   private CalmCluster cluster = new CalmCluster(1);
 
   @Test
+  void aPrepareIsDividedAmongItsThreeDisks() {
+    List<Machine> copies = copiesFromPrimary();
+    copies.get(0).setSyncNanos(MILLISECONDS.toNanos(10));
+    copies.get(1).setSyncNanos(MILLISECONDS.toNanos(40));
+    copies.get(2).setSyncNanos(MILLISECONDS.toNanos(20));
+
+    Map<String, Double> millis = millisOf(WRITE);
+
+    assertThat(millis.get("prepare_sync")).isCloseTo(10, within(3.0));
+    assertThat(millis.get("first_backup")).isCloseTo(10, within(3.0));
+    assertThat(millis.get("slower_backup")).isCloseTo(20, within(3.0));
+  }
+
+  @Test
   void beforeTheThirdLevelANodesTimeCountsAsTheTrip() {
     cluster = CalmCluster.beforeUpgrade(1);
     copiesFromPrimary().forEach(node -> node.setSyncNanos(MILLISECONDS.toNanos(20)));
