@@ -44,6 +44,9 @@ public final class RowOrder {
     if (sorted) {
       return rows;
     }
+    if (Long.compareUnsigned(max - min, count) < 0) {
+      return counted(keys, count, min, (int) (max - min));
+    }
     int rowBits = Bits.width(count);
     if (Bits.width(max - min) + rowBits >= Long.SIZE) {
       LongArrays.quickSortIndirect(rows, keys, 0, count);
@@ -57,6 +60,21 @@ public final class RowOrder {
     Arrays.sort(packed, 0, count);
     for (int i = 0; i < count; i++) {
       rows[i] = (int) (packed[i] & Bits.mask(rowBits));
+    }
+    return rows;
+  }
+
+  /** A counting sort, for keys that span less than their number. Equal ones stay in order. */
+  private int[] counted(long[] keys, int count, long min, int span) {
+    int[] next = new int[span + 2];
+    for (int row = 0; row < count; row++) {
+      next[(int) (keys[row] - min) + 1]++;
+    }
+    for (int key = 0; key < span; key++) {
+      next[key + 1] += next[key];
+    }
+    for (int row = 0; row < count; row++) {
+      rows[next[(int) (keys[row] - min)]++] = row;
     }
     return rows;
   }
