@@ -250,11 +250,12 @@ public final class Store {
     List<Layer> layers = plan.inputs();
     MergePlan merge = plan.merge();
     if (merge == null) {
-      Supplier<ManifestEdit> job =
+      Supplier<ManifestEdit> survey = () -> SurveyJob.run(context, layers, worker.epochMillis());
+      return run(
+          context,
           plan.kind() == JobKind.INDEX
-              ? () -> IndexJob.run(context, layers, pace)
-              : () -> SurveyJob.run(context, layers, worker.epochMillis());
-      return run(context, () -> memory.read(context, layers, job));
+              ? () -> IndexJob.run(context, layers, pace, memory)
+              : () -> memory.read(context, layers, survey));
     }
     partition.claimForMerge(layers);
     ExpiredRows expired = purges.expiredIn(partition, owner.catalog());

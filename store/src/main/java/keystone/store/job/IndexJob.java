@@ -19,12 +19,14 @@ public final class IndexJob {
   /** Storing and publishing a file, however small, costs about as much as indexing so many rows. */
   private static final int ROWS_PER_FILE = 5_000;
 
-  /** For guessing how much work a segment is. */
-  private static final int BYTES_PER_ROW = 32;
+  /** For guessing how much work a segment is, and how much memory a row takes. */
+  static final int BYTES_PER_ROW = 32;
 
   private IndexJob() {}
 
-  public static ManifestEdit run(JobContext context, List<Layer> layers, JobPace pace) {
+  /** It claims memory for one segment at a time, by what it will read of it. */
+  public static ManifestEdit run(
+      JobContext context, List<Layer> layers, JobPace pace, JobMemory memory) {
     long unindexedBytes =
         layers.stream()
             .map(Layer::ref)
@@ -33,11 +35,15 @@ public final class IndexJob {
             .sum();
     int newest = context.catalog.indexes().stream().mapToInt(Index::id).max().orElse(0);
     long[] paidNanos = {0};
+    long[] resumedAtNanos = {context.worker.nowNanos()};
     context.paceBy(
         rows -> {
-          long busyNanos = Fiber.current().busyNanos(context.worker.nowNanos()) - paidNanos[0];
+          long now = context.worker.nowNanos();
+          long busyNanos = Fiber.current().busyNanos(now) - paidNanos[0];
           paidNanos[0] += busyNanos;
-          pace.spendOnIndex(newest, rows, busyNanos);
+          long waitedNanos = Math.max(0, now - resumedAtNanos[0] - busyNanos);
+          pace.spendOnIndex(newest, rows, busyNanos, waitedNanos);
+          resumedAtNanos[0] = context.worker.nowNanos();
         },
         unindexedBytes / BYTES_PER_ROW);
     boolean[] advanced = {false};
@@ -45,8 +51,9 @@ public final class IndexJob {
         context.amendEach(
             layers,
             layer -> {
-              SegmentRef indexed =
-                  new SegmentIndexer(context, context.catalog, layer.ref(), layer.segment()).run();
+              SegmentIndexer indexer =
+                  new SegmentIndexer(context, context.catalog, layer.ref(), layer.segment());
+              SegmentRef indexed = memory.read(context, layer, indexer.inputBytes(), indexer::run);
               advanced[0] |= !indexed.equals(layer.ref());
               return current ->
                   current.withIndexFiles(indexed.indexFiles()).with(indexed.subjects());

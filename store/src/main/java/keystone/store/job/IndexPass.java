@@ -148,6 +148,18 @@ final class IndexPass implements SegmentWriter.Listener {
             labels.get(entry.getIntKey()).indexed.intStream().allMatch(entry.getValue()::shows));
   }
 
+  /** About how many bytes of rows its indexes would take from a stretch's copies, between them. */
+  long inputBytes(ColumnCopies stretch) {
+    long bytes = 0;
+    for (Build build : builds) {
+      ColumnCopies.Label label = stretch.labels().get(build.index.labelOrType());
+      if (label != null) {
+        bytes += IndexJob.BYTES_PER_ROW * label.rows() + label.bytesOf(build.index.properties());
+      }
+    }
+    return bytes;
+  }
+
   /** Takes a stretch's vertices from its copies. */
   void add(ColumnCopies stretch, SegmentCursor source) {
     stretch

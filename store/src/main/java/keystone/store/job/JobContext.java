@@ -221,7 +221,6 @@ public final class JobContext {
         break;
       }
       amended = layer;
-      long spareBytes = spareIndexBytes;
       try {
         stopIfUnwanted();
         byName.put(layer.ref().name(), change.apply(layer));
@@ -233,7 +232,6 @@ public final class JobContext {
         }
         abort();
         sinks.clear();
-        spareIndexBytes = spareBytes;
       }
     }
     amended = null;

@@ -102,6 +102,11 @@ public final class JobMemory {
     return run(context, inputBytes, (1 + COPIES_OF_A_ROW) * largestPage(context, inputs), job);
   }
 
+  /** Runs the part of a job that reads so much of one segment. */
+  <T> T read(JobContext context, Layer input, long inputBytes, Supplier<T> part) {
+    return run(context, inputBytes, (1 + COPIES_OF_A_ROW) * largestPage(context, input), part);
+  }
+
   /**
    * Runs a job that reads a memory table, the stored rows that it patches, and one more segment.
    */

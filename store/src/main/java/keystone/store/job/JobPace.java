@@ -75,30 +75,38 @@ public final class JobPace {
    * Makes the calling fiber wait until these rows of a purge or a large merge have been paid for.
    */
   public void spend(JobKind kind, long rows) {
-    pause(kind, nanosFor(rows, MOST_ROWS_PER_SECOND));
+    pause(kind, nanosFor(rows, MOST_ROWS_PER_SECOND), 0);
   }
 
-  /** The same for a build, given the highest id of any index, and how long the rows have taken. */
-  void spendOnIndex(int newest, long rows, long busyNanos) {
+  /**
+   * The same for a build, given the highest id of any index.
+   *
+   * @param busyNanos for how long these rows have held the worker
+   * @param waitedNanos for how long they have waited for anything else, which counts as paid
+   */
+  void spendOnIndex(int newest, long rows, long busyNanos, long waitedNanos) {
     indexedRows = (newest > newestIndex ? 0 : indexedRows) + rows;
     newestIndex = Math.max(newestIndex, newest);
     double rate =
         FIRST_ROWS_PER_SECOND * Math.pow(Math.max(1, (double) indexedRows / SLOW_ROWS), 2);
     long leastNanos = Math.min(BUILD_DUTY * busyNanos, nanosFor(rows, MOST_ROWS_PER_SECOND));
-    pause(JobKind.INDEX, Math.max(leastNanos, nanosFor(rows, (long) rate)));
+    pause(JobKind.INDEX, Math.max(leastNanos, nanosFor(rows, (long) rate)), waitedNanos);
   }
 
   private static long nanosFor(long rows, long rowsPerSecond) {
     return rows * SECONDS.toNanos(1) / rowsPerSecond;
   }
 
-  private void pause(JobKind kind, long nanos) {
+  private void pause(JobKind kind, long nanos, long waitedNanos) {
     observe();
     long now = worker.nowNanos();
     if (now - busyUntilNanos < 0 && nanos > 0) {
-      long waitNanos = Math.max(0, nextFreeNanos.getOrDefault(kind, now) - now) + nanos;
+      long queuedNanos = nextFreeNanos.getOrDefault(kind, now - waitedNanos) - now;
+      long waitNanos = Math.max(-waitedNanos, queuedNanos) + nanos;
       nextFreeNanos.put(kind, now + waitNanos);
-      Fiber.sleep(waitNanos);
+      if (waitNanos > 0) {
+        Fiber.sleep(waitNanos);
+      }
     }
   }
 }

@@ -21,8 +21,9 @@ public record JobPlan(JobKind kind, List<Layer> inputs, @Nullable MergePlan merg
     return merge != null && kind.takesSteps() && kind != JobKind.PURGE;
   }
 
-  public long inputBytes() {
-    return inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
+  /** The size of the segments that it replaces. */
+  public long rewrittenBytes() {
+    return merge == null ? 0 : inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
   }
 
   boolean replaces(Layer layer) {

@@ -23,6 +23,7 @@ final class SegmentIndexer {
   private final Segment segment;
   private SegmentRef ref;
   private @Nullable SegmentFooter footer;
+  private @Nullable List<ColumnCopies> copies;
 
   SegmentIndexer(JobContext context, Catalog catalog, SegmentRef ref, Segment segment) {
     this.catalog = catalog;
@@ -35,8 +36,54 @@ final class SegmentIndexer {
     return catalog.indexes().stream().allMatch(ref::isIndexedBy);
   }
 
+  /**
+   * About how much of the segment {@link #run} will hold: all of it, unless its column copies have
+   * every entry. Terms take more than their text.
+   */
+  long inputBytes() {
+    List<Index> missing = review();
+    if (missing.isEmpty()) {
+      return 0;
+    }
+    if (missing.stream().anyMatch(index -> index.onEdges() || index.type().hasTerms())) {
+      return ref.sizeBytes();
+    }
+    IndexPass pass = new IndexPass(context, catalog, missing, 0, false);
+    long bytes = 0;
+    long fromHash = 0;
+    for (ColumnCopies stretch : copies()) {
+      if (stretch.firstHash() != fromHash || !pass.canUse(stretch)) {
+        break;
+      }
+      bytes += pass.inputBytes(stretch);
+      if (stretch.lastHash() == -1) {
+        return Math.min(bytes, ref.sizeBytes());
+      }
+      fromHash = stretch.lastHash() + 1;
+    }
+    return ref.sizeBytes();
+  }
+
   /** Reads the segment as often as its missing files need, which is once if memory allows. */
   SegmentRef run() {
+    for (List<Index> missing = review();
+        !missing.isEmpty() && context.hasRoomForIndexFile();
+        missing = missing()) {
+      long inlineBytes =
+          ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
+      IndexPass pass =
+          new IndexPass(
+              context, catalog, missing, context.limits.inlineIndexBytes() - inlineBytes, true);
+      SegmentCursor cursor = newCursor();
+      read(pass, cursor);
+      context.fetched(cursor.fetchedBytes());
+      ref = pass.finish(ref);
+    }
+    return ref;
+  }
+
+  /** Drops the files that are of no use, and gives the indexes that lack one. */
+  private List<Index> review() {
     IntSet wanted = new IntOpenHashSet();
     catalog.indexes().forEach(index -> wanted.add(index.id()));
     ref =
@@ -48,20 +95,7 @@ final class SegmentIndexer {
     if (ref.subjects() == null && !hasAllFiles(ref, catalog)) {
       ref = ref.with(ListSummaries.subjectsOf(footer().labels(), footer().summaries().tags()));
     }
-    for (List<Index> missing = missing();
-        !missing.isEmpty() && context.hasRoomForIndexFile();
-        missing = missing()) {
-      long inlineBytes =
-          ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
-      IndexPass pass =
-          new IndexPass(
-              context, catalog, missing, context.limits.inlineIndexBytes() - inlineBytes, true);
-      SegmentCursor cursor = new SegmentCursor(segment, footer(), context.tiers);
-      read(pass, cursor);
-      context.fetched(cursor.fetchedBytes());
-      ref = pass.finish(ref);
-    }
-    return ref;
+    return missing();
   }
 
   private List<Index> missing() {
@@ -75,10 +109,18 @@ final class SegmentIndexer {
     return footer;
   }
 
+  private SegmentCursor newCursor() {
+    return new SegmentCursor(segment, footer(), context.tiers);
+  }
+
+  private List<ColumnCopies> copies() {
+    copies = copies == null ? newCursor().columnCopies() : copies;
+    return copies;
+  }
+
   private void read(IndexPass pass, SegmentCursor cursor) {
     long fromHash = 0;
-    for (ColumnCopies stretch :
-        pass.needsEdges() ? List.<ColumnCopies>of() : cursor.columnCopies()) {
+    for (ColumnCopies stretch : pass.needsEdges() ? List.<ColumnCopies>of() : copies()) {
       if (pass.canUse(stretch)) {
         if (stretch.firstHash() != fromHash) {
           scan(pass, cursor, fromHash, stretch.firstHash() - 1);

@@ -3,6 +3,7 @@ package keystone.store.segment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.Filter;
@@ -52,6 +53,16 @@ public record ColumnCopies(long firstHash, long lastHash, Int2ObjectMap<Label> l
     public boolean shows(int property) {
       List<Extent> pages = property == Filter.KEY ? keys : values.get(property);
       return pages == null ? listsAll : !pages.isEmpty();
+    }
+
+    /** The size of the copies of the keys and of some properties. */
+    public long bytesOf(List<Integer> properties) {
+      return Stream.concat(
+              Stream.of(keys),
+              properties.stream().map(token -> values.getOrDefault((int) token, List.of())))
+          .flatMap(List::stream)
+          .mapToLong(Extent::sizeBytes)
+          .sum();
     }
 
     static Label read(ByteReader in) {

@@ -51,26 +51,39 @@ final class JobPaceTest {
   void aLongBuildSpeedsUpAndTheNextStartsSlowlyAgain() {
     JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
 
-    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows, DEAR))))
+    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows, DEAR, 0))))
         .isBetween(7.5, 8.5);
-    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows, DEAR))))
+    assertThat(secondsOf(() -> spendMillions(4, rows -> pace.spendOnIndex(1, rows, DEAR, 0))))
         .isBetween(3.9, 4.1);
-    assertThat(secondsOf(() -> spendMillions(1, rows -> pace.spendOnIndex(2, rows, DEAR))))
+    assertThat(secondsOf(() -> spendMillions(1, rows -> pace.spendOnIndex(2, rows, DEAR, 0))))
         .isBetween(3.9, 4.1);
   }
 
   @Test
   void aLongBuildOfCheapRowsTakesAThirdOfTheWorker() {
     JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
-    LongConsumer cheap = rows -> pace.spendOnIndex(1, rows, 100 * rows);
+    LongConsumer cheap = rows -> pace.spendOnIndex(1, rows, 100 * rows, 0);
     assertThat(secondsOf(() -> spendMillions(4, cheap))).isBetween(6.5, 7.5);
     assertThat(secondsOf(() -> spendMillions(20, cheap))).isBetween(5.9, 6.1);
   }
 
   @Test
+  void waitsForTheBlobStoreCountTowardsABuildsPaceButDoNotRaiseIt() {
+    JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
+    long waitNanos = Duration.ofMillis(150).toNanos();
+    LongConsumer cold =
+        rows -> {
+          Fiber.sleep(waitNanos);
+          pace.spendOnIndex(1, rows, DEAR, waitNanos);
+        };
+
+    assertThat(secondsOf(() -> spendMillions(1, cold))).isBetween(3.9, 4.1);
+  }
+
+  @Test
   void aPurgeIsPacedApartFromABuild() {
     JobPace pace = busyPace(2 * JobPace.BUSY_READS_PER_SECOND);
-    worker.execute(() -> Fiber.start(worker, () -> pace.spendOnIndex(1, 1_000_000, DEAR)));
+    worker.execute(() -> Fiber.start(worker, () -> pace.spendOnIndex(1, 1_000_000, DEAR, 0)));
 
     assertThat(secondsOf(() -> spendMillions(2, rows -> pace.spend(JobKind.PURGE, rows))))
         .isBetween(1.9, 2.1);
@@ -110,7 +123,7 @@ final class JobPaceTest {
 
   private static boolean spendASecondsRows(JobPace pace) {
     for (int i = 0; i < 10; i++) {
-      pace.spendOnIndex(1, JobPace.FIRST_ROWS_PER_SECOND / 10, DEAR);
+      pace.spendOnIndex(1, JobPace.FIRST_ROWS_PER_SECOND / 10, DEAR, 0);
     }
     return true;
   }
