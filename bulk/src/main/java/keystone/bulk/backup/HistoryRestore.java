@@ -21,7 +21,6 @@ import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
-import keystone.model.KeystoneException;
 import keystone.proxy.system.Administration;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.InheritedHistory;
@@ -81,7 +80,7 @@ public final class HistoryRestore implements AutoCloseable {
   public RestorePoint copyInto(
       ClusterSession session, BlobStore target, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
-    RestorePoint point = findFor(session, target, own);
+    RestorePoint point = find(own);
     EarlierRun earlier = new EarlierRun(session, target, point.layout().clusterId(), progress);
     Optional<RestorePoint> loaded =
         earlier.finish(version -> ifWanted(version, point, earlier.marks()), () -> {});
@@ -136,7 +135,7 @@ public final class HistoryRestore implements AutoCloseable {
       Instant now,
       boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
-    RestorePoint first = findFor(session, source, own);
+    RestorePoint first = find(own);
     int partitions = first.checkpoint().manifests().size();
     if (session.call(Administration::partitionCount) != partitions) {
       throw new BulkException(
@@ -296,20 +295,6 @@ public final class HistoryRestore implements AutoCloseable {
     if (point.checkpoint().isBackup()
         && !Copies.await(Markers.hasRunOn(source, point.layout().clusterId()))) {
       points.readThrough(point);
-    }
-  }
-
-  private RestorePoint findFor(ClusterSession session, BlobStore target, long own) {
-    try {
-      return find(own);
-    } catch (BulkException | KeystoneException e) {
-      if (!EarlierRun.openIfLoaded(session, target, progress)) {
-        throw e;
-      }
-      throw new BulkException(
-          e.getMessage()
-              + "\nBut an earlier run had loaded a whole graph, and the cluster now serves that.",
-          e);
     }
   }
 

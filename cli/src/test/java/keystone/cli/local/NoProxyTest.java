@@ -35,8 +35,7 @@ final class NoProxyTest {
             proxies,
             List.of(),
             OwnerRecord.NONE,
-            Level.NEWEST,
-            0);
+            Level.NEWEST);
     ClusterStatus status =
         new ClusterStatus(
             0,

@@ -5,7 +5,6 @@ import java.util.function.Function;
 import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.CatalogLock;
 import keystone.query.graph.Graph;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
@@ -14,15 +13,19 @@ import keystone.wire.directory.SessionCommand;
 public interface Transactor {
   /**
    * Runs the work at a new version and commits its writes, again from the start after a conflict.
+   * Like a client's write, it passes changes of the catalog that are about nothing that it writes
+   * (C5).
    *
    * @param ticket that of the caller's own lock, which lets these writes through
    * @param onRetry is told why the work is run again
    */
   <T> T transact(long ticket, Function<Graph, T> work, Consumer<KeystoneException> onRetry);
 
-  default <T> T transact(Function<Graph, T> work) {
-    return transact(CatalogLock.NO_TICKET, work, _ -> {});
-  }
+  /**
+   * The same for short work, which may rely on all of the catalog's fences and locks: any rise of
+   * the fence version has it run again.
+   */
+  <T> T transact(Function<Graph, T> work);
 
   /** A time since 1970 that has come, even if this process's clock is wrong. */
   long earliestMillis();

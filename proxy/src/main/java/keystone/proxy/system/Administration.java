@@ -377,6 +377,19 @@ public final class Administration implements Transactor, AutoCloseable {
 
   @Override
   public <T> T transact(long ticket, Function<Graph, T> work, Consumer<KeystoneException> onRetry) {
+    return transact(ticket, work, onRetry, true);
+  }
+
+  @Override
+  public <T> T transact(Function<Graph, T> work) {
+    return transact(CatalogLock.NO_TICKET, work, _ -> {}, false);
+  }
+
+  private <T> T transact(
+      long ticket,
+      Function<Graph, T> work,
+      Consumer<KeystoneException> onRetry,
+      boolean passesFences) {
     return atNewVersion(snapshot -> {
       snapshot.hold();
       Attempt attempt =
@@ -398,7 +411,12 @@ public final class Administration implements Transactor, AutoCloseable {
                   CatalogLock.NO_TICKET,
                   ticket != CatalogLock.NO_TICKET)
               .pass(snapshot.catalog(), loop, directory, lifeline);
-          committer.commit(snapshot, attempt.finalChanges().sharesOf(changes), lifeline);
+          SortedMap<Integer, List<Change>> shares = attempt.finalChanges().sharesOf(changes);
+          if (passesFences) {
+            committer.publish(committer.prepare(snapshot, shares, List.of(), null, lifeline));
+          } else {
+            committer.commit(snapshot, shares, lifeline);
+          }
         }
         return result;
       } catch (RetryReason failure) {

@@ -93,8 +93,7 @@ class RoutingUpdatesTest {
                 null,
                 List.of(),
                 OwnerRecord.NONE,
-                Level.NEWEST,
-                0));
+                Level.NEWEST));
   }
 
   private NodeInfo node(int id, int incarnation, boolean alive) {

@@ -448,8 +448,7 @@ class ReadRouterTest {
               List.of(),
               List.of(),
               OwnerRecord.NONE,
-              Level.NEWEST,
-              0);
+              Level.NEWEST);
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));

@@ -3,6 +3,8 @@ package keystone.sim.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import keystone.proxy.access.Identity;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +28,29 @@ final class SlowBuildTest {
 
     assertThat(Duration.ofNanos(cluster.simulation.nowNanos() - startNanos))
         .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void changesOfOtherLabelsDoNotStarveABuild() {
+    cluster.delayMessages(Duration.ofMillis(30));
+    CompletableFuture<String> build = start(0, "CREATE CONSTRAINT FOR (v:V) REQUIRE v.n IS UNIQUE");
+
+    for (int change = 0; change < 20 && !build.isDone(); change++) {
+      assertThat(cluster.await(start(1, "CREATE CONSTRAINT w FOR (w:W) REQUIRE w.n IS UNIQUE")))
+          .isEqualTo("ok");
+      assertThat(cluster.await(start(1, "DROP CONSTRAINT w"))).isEqualTo("ok");
+    }
+
+    assertThat(build).isCompletedWithValue("ok");
+    assertThat(cluster.outcome(1, Identity.ANONYMOUS, "CREATE (:V {n: 500})"))
+        .startsWith("CONSTRAINT_VIOLATED");
+  }
+
+  private CompletableFuture<String> start(int proxy, String statement) {
+    return new OpenTransaction(cluster, proxy, Identity.ANONYMOUS)
+        .start(transaction -> {
+          CalmCluster.autoCommit(transaction, statement, Map.of());
+          return "ok";
+        });
   }
 }
