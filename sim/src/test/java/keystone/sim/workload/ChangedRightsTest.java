@@ -194,6 +194,16 @@ final class ChangedRightsTest {
     "DELETE ON GRAPH * NODES Secret, false"
   })
   void batchesEndWithARightThatTheyMayNeed(String denied, boolean ends) {
+    denyBetweenBatches(denied, ends, PROMISE);
+  }
+
+  /** The statement's own check still passes, so only the batch can notice. */
+  @Test
+  void alsoIfTheNextBatchIsTheFirstToHearOfIt() {
+    denyBetweenBatches("READ {net} ON GRAPH * NODES Bill", true, Duration.ZERO);
+  }
+
+  private void denyBetweenBatches(String denied, boolean ends, Duration pause) {
     run("UNWIND range(1, 40) AS i CREATE (:Bill {id: i, net: 1, total: 5})");
     String text =
         "UNWIND range(1, 40) AS i CALL (i) { MATCH (b:Bill {id: i}) SET b.total = b.net * 2 }"
@@ -217,7 +227,7 @@ final class ChangedRightsTest {
             });
     cluster.runUntil(() -> batches[0] == 3);
     run("DENY " + denied + " TO PUBLIC");
-    cluster.simulation.runFor(PROMISE);
+    cluster.simulation.runFor(pause);
     changed.complete(true);
 
     assertThat(cluster.await(outcome))

@@ -8,6 +8,7 @@ import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.wire.storage.Prepare;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,7 +70,10 @@ final class OwnedPrepareTest {
     OpenTransaction open = begin(RETAIN, MERGE);
     cluster.simulation.runFor(Duration.ofMillis(480));
     cluster.delayMessages(Duration.ofMillis(20));
+    cluster.messages.clear();
     assertThat(open.commit()).isEqualTo("ok");
+    // A replay would hide the lapse.
+    assertThat(cluster.messages).isNotEmpty().noneMatch(Prepare.class::isInstance);
     assertThat(cluster.run(0, STATE)).isEqualTo("[1, 3, 0]");
   }
 
