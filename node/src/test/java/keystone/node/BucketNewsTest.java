@@ -146,6 +146,7 @@ final class BucketNewsTest {
 
   private static void assertTheNewestAreTold(SimCluster cluster) {
     List<String> told = namesTold(cluster);
+    assertThat(cluster.notedNewestObjects()).containsExactlyInAnyOrderElementsOf(told);
     List<SegmentRef> segments = segments(cluster);
     assertThat(told).isSubsetOf(segments.stream().map(SegmentRef::name).toList());
     Map<Integer, List<SegmentRef>> byEndpoint =

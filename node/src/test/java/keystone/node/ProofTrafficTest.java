@@ -26,6 +26,7 @@ final class ProofTrafficTest {
     long barriers;
     long uploads;
     long entries;
+    long entryBytes;
 
     long bytesAHeartbeat() {
       return heartbeatBytes / heartbeats;
@@ -33,13 +34,6 @@ final class ProofTrafficTest {
 
     long bytesAnUpdate() {
       return updateBytes / updates;
-    }
-
-    @Override
-    public String toString() {
-      return "%d B a heartbeat, %d B an update, %d uploads, %d requests, %d barriers, %d entries"
-          .formatted(
-              bytesAHeartbeat(), bytesAnUpdate(), uploads, barrierRequests, barriers, entries);
     }
   }
 
@@ -55,6 +49,8 @@ final class ProofTrafficTest {
     assertThat(many.loaded.bytesAnUpdate()).isLessThan(2 * one.loaded.bytesAnUpdate());
     assertThat(many.idle.bytesAHeartbeat()).isLessThan(2 * one.idle.bytesAHeartbeat());
     assertThat(many.idle.bytesAnUpdate()).isLessThan(2 * one.idle.bytesAnUpdate());
+    assertThat(many.loaded.entries).isLessThan(one.loaded.entries * 5 / 4);
+    assertThat(many.loaded.entryBytes).isLessThan(one.loaded.entryBytes * 5 / 4);
     for (Run each : List.of(one, many)) {
       Traffic loaded = each.loaded;
       assertThat(loaded.barriers).isLessThanOrEqualTo(loaded.uploads);
@@ -73,9 +69,7 @@ final class ProofTrafficTest {
     Traffic loaded = inFiveSeconds(cluster);
     ledger.stopWriting();
     cluster.runFor(8_000);
-    Run run = new Run(loaded, inFiveSeconds(cluster));
-    System.out.println(endpoints + " endpoints: " + run);
-    return run;
+    return new Run(loaded, inFiveSeconds(cluster));
   }
 
   private static Traffic inFiveSeconds(SimCluster cluster) {
@@ -101,12 +95,14 @@ final class ProofTrafficTest {
         });
     List<String> objects = cluster.objects();
     long barriers = barriersSoFar(cluster);
+    long logged = cluster.loggedBytes();
     long version = cluster.directoryVersion();
     cluster.runFor(5_000);
     cluster.simulation.network().setTap((_, _, _) -> true);
     traffic.uploads = cluster.objects().stream().filter(name -> !objects.contains(name)).count();
     traffic.barriers = barriersSoFar(cluster) - barriers;
     traffic.entries = cluster.directoryVersion() - version;
+    traffic.entryBytes = cluster.loggedBytes() - logged;
     return traffic;
   }
 

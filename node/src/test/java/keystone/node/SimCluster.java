@@ -19,6 +19,7 @@ import keystone.directory.ClusterShape;
 import keystone.directory.DirectoryCore;
 import keystone.directory.client.AdminClient;
 import keystone.directory.consensus.MemoryLogGroup;
+import keystone.directory.state.NotedObject;
 import keystone.node.read.CoreLoad;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeSettings;
@@ -53,6 +54,7 @@ final class SimCluster {
   private final DirectoryCore directory;
   private final AdminClient admin;
   private int clients;
+  private long loggedBytes;
 
   /** A machine, with the latest process that was started on it. */
   final class Machine {
@@ -144,7 +146,8 @@ final class SimCluster {
             process,
             process,
             DIRECTORY,
-            new MemoryLogGroup(1).join(0, process, () -> true),
+            new MemoryLogGroup(1, (entry, _) -> loggedBytes += entry.length)
+                .join(0, process, () -> true),
             0,
             new ClusterShape(partitions, nodes));
     admin = new AdminClient(process, process, DIRECTORY);
@@ -198,6 +201,15 @@ final class SimCluster {
 
   void forgetRecentCommits() {
     directory.state().recentCommits().forgetThrough(directoryVersion());
+  }
+
+  /** Of all the directory's entries so far. */
+  long loggedBytes() {
+    return loggedBytes;
+  }
+
+  List<String> notedNewestObjects() {
+    return directory.state().newestObjects().stream().map(NotedObject::name).toList();
   }
 
   long directoryVersion() {

@@ -31,6 +31,7 @@ final class EndpointCheck {
   private final PacedStore store;
   private final int position;
   private final LongConsumer renewed;
+  private final Runnable standingChanged;
   private final Dispute dispute;
   private final Backoff rechecks;
   private Standing standing = Standing.UNREAD;
@@ -59,7 +60,8 @@ final class EndpointCheck {
       Markers markers,
       PacedStore store,
       int position,
-      LongConsumer renewed) {
+      LongConsumer renewed,
+      Runnable standingChanged) {
     this.loop = loop;
     this.terms = terms;
     this.holder = holder;
@@ -68,6 +70,7 @@ final class EndpointCheck {
     this.store = store;
     this.position = position;
     this.renewed = renewed;
+    this.standingChanged = standingChanged;
     paidAtNanos = loop.nowNanos();
     dispute = new Dispute(loop, holder);
     rechecks = new Backoff(loop, terms.maxPauseNanos());
@@ -198,7 +201,7 @@ final class EndpointCheck {
         .whenComplete((found, thrown) -> {
           Standing outcome = thrown == null ? answered(found) : failed(thrown);
           if (!PacedStore.isThrottling(thrown) || standing.kind() == Kind.UNKNOWN) {
-            standing = outcome;
+            setStanding(outcome);
           }
           if (outcome.permitsWrites()) {
             clearedSuspicions = examined;
@@ -208,6 +211,13 @@ final class EndpointCheck {
           startNext();
           result.complete(outcome);
         });
+  }
+
+  private void setStanding(Standing found) {
+    if (!found.equals(standing)) {
+      standing = found;
+      standingChanged.run();
+    }
   }
 
   private CompletableFuture<Standing> lookFurther(Standing found, Depth depth) {

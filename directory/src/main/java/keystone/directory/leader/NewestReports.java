@@ -205,11 +205,19 @@ final class NewestReports {
     Set<NotedObject> all = new LinkedHashSet<>();
     newestByEndpoint.values().forEach(all::addAll);
     all.addAll(unheard);
-    if (!noting && !all.equals(Set.copyOf(state.newestObjects()))) {
+    Set<NotedObject> noted = new LinkedHashSet<>(state.newestObjects());
+    if (!noting && !all.equals(noted)) {
       noting = true;
-      rounds.propose(new Command.NoteNewestObjects(List.copyOf(all)));
+      rounds.propose(
+          state.image().has(Level.THIRD)
+              ? new Command.ReviseNewestObjects(without(noted, all), without(all, noted))
+              : new Command.NoteNewestObjects(List.copyOf(all)));
       rounds.afterNext(_ -> noting = false);
     }
+  }
+
+  private static List<NotedObject> without(Set<NotedObject> objects, Set<NotedObject> others) {
+    return objects.stream().filter(object -> !others.contains(object)).toList();
   }
 
   /** What a process that is down has named may since have been replaced by its peers. */

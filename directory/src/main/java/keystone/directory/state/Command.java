@@ -46,6 +46,10 @@ public sealed interface Command {
   /** Replaces the list of the cluster's newest objects. */
   record NoteNewestObjects(List<NotedObject> objects) implements Command {}
 
+  /** The same from format level 3, with only the difference. */
+  record ReviseNewestObjects(List<NotedObject> withdrawn, List<NotedObject> added)
+      implements Command {}
+
   /**
    * Makes an upload barrier its endpoint's latest, if it is the next in the bucket's present owner
    * epoch.

@@ -273,6 +273,8 @@ public final class DirectoryState {
       case Command.NoteLogPositions(LogEnds positions) ->
           logPositions.raise(positions, nodes.all());
       case Command.NoteNewestObjects(List<NotedObject> objects) -> newestObjects = objects;
+      case Command.ReviseNewestObjects(List<NotedObject> withdrawn, List<NotedObject> added) ->
+          newestObjects = NotedObject.revise(newestObjects, withdrawn, added);
       case Command.Revive(int node, int incarnation) -> {
         if (admits(nodes.all().get(node).levels())) {
           nodes.revive(node, incarnation, version);

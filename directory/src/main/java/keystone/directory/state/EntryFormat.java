@@ -89,6 +89,11 @@ public final class EntryFormat {
         out.writeByte(41);
         out.writeList(objects, NotedObject::write);
       }
+      case Command.ReviseNewestObjects(List<NotedObject> withdrawn, List<NotedObject> added) -> {
+        out.writeByte(80);
+        out.writeList(withdrawn, NotedObject::write);
+        out.writeList(added, NotedObject::write);
+      }
       case Command.AddBarrier(UploadBarrier barrier) -> {
         out.writeByte(45);
         barrier.write(out);
@@ -215,6 +220,9 @@ public final class EntryFormat {
       case 1 -> new Command.Register(Registration.read(in, levels));
       case 40 -> new Command.NoteLogPositions(LogEnds.read(in));
       case 41 -> new Command.NoteNewestObjects(in.readList(NotedObject::read));
+      case 80 ->
+          new Command.ReviseNewestObjects(
+              in.readList(NotedObject::read), in.readList(NotedObject::read));
       case 45 -> new Command.AddBarrier(UploadBarrier.read(in));
       case 2 -> new Command.Suspect(in.readIntArray());
       case 3 -> new Command.Revive(in.readVarInt(), in.readVarInt());
