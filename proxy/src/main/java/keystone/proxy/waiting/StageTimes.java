@@ -29,15 +29,16 @@ public final class StageTimes {
 
     void add(Timeline timeline) {
       count++;
-      for (Stage stage : Stage.ALL) {
-        stageNanos[stage.ordinal()] += stage == Stage.CLIENT ? 0 : timeline.nanos(stage);
+      for (int i = 0; i < stageNanos.length; i++) {
+        stageNanos[i] += i == Stage.CLIENT.ordinal() ? 0 : timeline.stageNanos[i];
       }
     }
 
     void addTo(Readings out) {
       String name = "proxy_slow_" + kind;
-      out.counter(name + "s", "Those that took over 50 ms.", (double) count);
-      Readings.Metric seconds = out.counters(name + "_seconds", "Their time.", "stage");
+      out.counter(name + "s", "Transactions of this kind that took over 50 ms.", (double) count);
+      Readings.Metric seconds =
+          out.counters(name + "_seconds", "The time of those transactions.", "stage");
       Stage.ALL.forEach(stage -> seconds.add(stage.label(), stageNanos[stage.ordinal()] / 1e9));
     }
   }
@@ -69,7 +70,7 @@ public final class StageTimes {
   public void count(Timeline timeline, boolean wrote) {
     long lifeNanos = 0;
     for (int i = 0; i < byStage.length; i++) {
-      long nanos = timeline.nanos(Stage.ALL.get(i));
+      long nanos = timeline.stageNanos[i];
       if (nanos > 0) {
         byStage[i].record(nanos);
         lifeNanos += nanos;

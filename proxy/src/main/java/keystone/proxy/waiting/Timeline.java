@@ -12,7 +12,8 @@ import keystone.wire.storage.NodeTime;
  * nodes is explained by the answer that ended it, and what that does not explain is its trip.
  */
 public final class Timeline {
-  private final long[] stageNanos = new long[Stage.ALL.size()];
+  /** By the stages' ordinals. */
+  final long[] stageNanos = new long[Stage.ALL.size()];
 
   /** What is left to divide of the latest wait. */
   private long leftNanos;
