@@ -172,11 +172,15 @@ final class Adoption {
 
   /** Lets clients in (A15). Until the mark has gone, another run can do that again. */
   static void end(ClusterSession session, RestoreMarks marks, long version) {
+    open(session);
+    marks.remove(version);
+  }
+
+  static void open(ClusterSession session) {
     Catalog.Fence fence = RestoreFence.FENCE;
     session.run(cluster ->
         cluster.change(
             new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types())));
-    marks.remove(version);
   }
 
   /** Returns a fence around the whole schema. */

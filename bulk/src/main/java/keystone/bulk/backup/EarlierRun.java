@@ -55,11 +55,42 @@ record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress
       return Optional.empty();
     }
     RestoreMarks marks = marks();
-    HistoryLayout history = marks.history();
     List<Long> versions = marks.versions();
     if (versions.isEmpty()) {
       throw writtenTo();
     }
+    if (!hasAttached()) {
+      readyForAnotherRun();
+      return Optional.empty();
+    }
+    Optional<T> loaded = ifWanted.apply(versions.getFirst());
+    if (loaded.isEmpty()) {
+      throw new BulkException(
+          "an earlier run has loaded the cluster with the graph of another time. Restore into a new one.");
+    }
+    afterAttach.run();
+    Adoption.end(session, marks, versions.getFirst());
+    progress.note("An earlier run had loaded the graph.");
+    return loaded;
+  }
+
+  /**
+   * Opens a closed cluster that has its graph, for a run that finds no source. The source's history
+   * may have ended, and the cluster would otherwise stay closed for good (A15).
+   */
+  static boolean openIfLoaded(ClusterSession session, BlobStore blobs, Progress progress) {
+    boolean isLoaded =
+        RestoreFence.standsIn(session.call(Administration::catalog))
+            && new EarlierRun(session, blobs, 0, progress).hasAttached();
+    if (isLoaded) {
+      Adoption.open(session);
+    }
+    return isLoaded;
+  }
+
+  /** Waits for the run to end, and marks its attach if it had not. */
+  private boolean hasAttached() {
+    HistoryLayout history = marks().history();
     CommandLease.require(session, blobs);
     progress.update("Waiting for an earlier run to end", 0);
     session.run(cluster -> {
@@ -73,20 +104,11 @@ record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress
       OptionalLong attachedAt = attachedAt(history.clusterId(), manifests);
       if (attachedAt.isEmpty()) {
         requireEmpty(manifests);
-        readyForAnotherRun();
-        return Optional.empty();
+        return false;
       }
       Adoption.mark(blobs, history.restoreEnded(attachedAt.getAsLong()));
     }
-    Optional<T> loaded = ifWanted.apply(versions.getFirst());
-    if (loaded.isEmpty()) {
-      throw new BulkException(
-          "an earlier run has loaded the cluster with the graph of another time. Restore into a new one.");
-    }
-    afterAttach.run();
-    Adoption.end(session, marks, versions.getFirst());
-    progress.note("An earlier run had loaded the graph.");
-    return loaded;
+    return true;
   }
 
   /**

@@ -21,6 +21,7 @@ import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.directory.client.HistoryClient;
+import keystone.model.KeystoneException;
 import keystone.proxy.system.Administration;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.InheritedHistory;
@@ -80,7 +81,7 @@ public final class HistoryRestore implements AutoCloseable {
   public RestorePoint copyInto(
       ClusterSession session, BlobStore target, Instant now, boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
-    RestorePoint point = find(own);
+    RestorePoint point = findFor(session, target, own);
     EarlierRun earlier = new EarlierRun(session, target, point.layout().clusterId(), progress);
     Optional<RestorePoint> loaded =
         earlier.finish(version -> ifWanted(version, point, earlier.marks()), () -> {});
@@ -135,7 +136,7 @@ public final class HistoryRestore implements AutoCloseable {
       Instant now,
       boolean ignoreItsTime) {
     long own = session.call(Administration::clusterId);
-    RestorePoint first = find(own);
+    RestorePoint first = findFor(session, source, own);
     int partitions = first.checkpoint().manifests().size();
     if (session.call(Administration::partitionCount) != partitions) {
       throw new BulkException(
@@ -295,6 +296,20 @@ public final class HistoryRestore implements AutoCloseable {
     if (point.checkpoint().isBackup()
         && !Copies.await(Markers.hasRunOn(source, point.layout().clusterId()))) {
       points.readThrough(point);
+    }
+  }
+
+  private RestorePoint findFor(ClusterSession session, BlobStore target, long own) {
+    try {
+      return find(own);
+    } catch (BulkException | KeystoneException e) {
+      if (!EarlierRun.openIfLoaded(session, target, progress)) {
+        throw e;
+      }
+      throw new BulkException(
+          e.getMessage()
+              + "\nBut an earlier run had loaded a whole graph, and the cluster now serves that.",
+          e);
     }
   }
 

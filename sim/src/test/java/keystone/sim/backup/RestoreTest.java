@@ -2,6 +2,7 @@ package keystone.sim.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -73,6 +74,30 @@ final class RestoreTest {
     target.until(() -> target.history().inheritance().clusters().contains(source.id()));
 
     assertThat(new StoredHistory(bucket).restoredAt(target.id()).orElseThrow()).isPositive();
+  }
+
+  @Test
+  void theNextRunOpensItThoughItsSourceHasBeenDeleted() {
+    dieBefore("history/restores/.*/[1-9][0-9]*");
+    source.lose();
+    target.until(() -> target.history().inheritance().clusters().contains(source.id()));
+    assertThat(target.erase()).isEqualTo(BucketResidue.NONE);
+
+    Throwable failure = catchThrowable(() -> target.restoreInPlace(bucket, latest));
+
+    assertThat(target.run(NAMES)).containsExactly("Ada");
+    assertThat(failure).hasMessageContaining("the cluster now serves");
+  }
+
+  @Test
+  void butNotOneThatNeverGotItsGraph() {
+    dieBefore("history/heirs/.*");
+
+    assertThatThrownBy(
+            () -> target.restoreInPlace(bucket, new PointChoice(Instant.EPOCH, null, null)))
+        .hasMessageContaining("holds no graph");
+
+    assertThatThrownBy(() -> target.run(NAMES)).hasMessageContaining("restore has not finished");
   }
 
   @Test
