@@ -13,7 +13,7 @@ column for any index that has no name, also one that holds ids.
 | Judge the first 100 rows, as the search for the key does | A later part of a joined file would escape |
 | It must start at 0 or 1, and count by ones in every chunk | Chosen |
 
-Later files of the same label or type may start anywhere, since a table that is written in parts goes on counting. A count may start again after
+Later files of the same label or type may start higher, since a table that is written in parts goes on counting. A count may start again after
 a line that is no row, as the header of a joined file is.
 
 **Cost.** A filtered frame (0, 2, 5), and frames that were joined without their headers, now need `--type 1=ignore`. The message says so.
@@ -21,5 +21,7 @@ a line that is no row, as the header of a joined file is.
 **Tests.** `RowNumbersTest`. Nine of its ten cases failed before. A table as pandas writes it was also saved in 55 other ways. None was misread. Row numbers
 that are spelt `0.0` or `0E+00`, or that stand in another column, are refused with their line and column.
 
-**Not checked, or left.** Chunks are parsed side by side, so a jump that falls exactly between two is not seen. Nor is a later file's first
-number, so a later file with ids that count by ones passes. An unnamed Parquet index that rises evenly is still left out, as the manual says.
+**A gap in the fix.** Chunks are parsed side by side, and a later file could start anywhere. A tester, a model, lost the id of a later file's only row that way. Each chunk's
+first number must now be 0 or 1, or follow another chunk's last, which the parts of an import pool. That replaced the check of the first file's first row.
+
+**Left.** An unnamed Parquet index that rises evenly is still left out, as the manual says.

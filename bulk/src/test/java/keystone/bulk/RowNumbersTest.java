@@ -53,6 +53,17 @@ final class RowNumbersTest extends ImportFixture {
     assertThat(load().vertices()).isEqualTo(6);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void butALaterFileMayNotJump(int count) throws IOException {
+    nodes(
+        "A=%s,%s"
+            .formatted(
+                file("a.csv", ",id\n" + rows(0, 4)),
+                file("b.csv", ",id\n" + rows(4711, 4711 + count))));
+    assertRefusal().contains("b.csv, line 2", "--rename 1=");
+  }
+
   private static String rows(int from, int to) {
     return IntStream.range(from, to)
         .mapToObj("%1$d,k%1$d\n"::formatted)

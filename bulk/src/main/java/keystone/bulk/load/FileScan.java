@@ -9,6 +9,7 @@ import keystone.bulk.Workers;
 import keystone.bulk.cell.InferredType;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Layout;
+import keystone.bulk.mapping.RowNumbers;
 import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.InputFile;
@@ -51,13 +52,16 @@ final class FileScan<L extends Layout> {
     this.step = step;
     this.layouts = layouts;
     this.progress = progress;
-    this.inferred =
-        layouts.stream()
-            .flatMap(layout -> layout.cells().types().stream())
-            .filter(InferredType.class::isInstance)
-            .map(InferredType.class::cast)
-            .distinct()
-            .toList();
+    this.inferred = typesOf(InferredType.class);
+  }
+
+  private <T> List<T> typesOf(Class<T> kind) {
+    return layouts.stream()
+        .flatMap(layout -> layout.cells().types().stream())
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .distinct()
+        .toList();
   }
 
   /** Guesses the columns' types from the first chunk of each file. */
@@ -82,6 +86,10 @@ final class FileScan<L extends Layout> {
       if (!readAll(workers, sink)) {
         throw new IOException("an input file changed while it was being read");
       }
+    }
+    for (RowNumbers numbers : typesOf(RowNumbers.class)) {
+      crew.pool(numbers::writeChunks, numbers::addChunks);
+      numbers.requireNoJump();
     }
     if (spanning.get().count() > 0) {
       progress.note(spanning.get().describe());

@@ -1,6 +1,7 @@
 package keystone.bulk.mapping;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,8 +39,7 @@ final class Columns {
   private final Set<String> unusedOptions = new TreeSet<>();
   private final Map<String, InferredType> inferred = new LinkedHashMap<>();
 
-  /** The labels and types whose files have begun to number their rows. */
-  private final Set<Owner> numbered = new HashSet<>();
+  private final Map<Owner, RowNumbers> rowNumbers = new HashMap<>();
 
   private final PropertyTypes propertyTypes = new PropertyTypes();
 
@@ -131,7 +131,7 @@ final class Columns {
         throw header.failure(BadCell.quote(field.heading()) + " has no use in this file");
       }
       if (type == null && field.index() == 0 && field.heading().isEmpty() && !isMentioned(field)) {
-        type = rowNumbers(header, new Owner(ofEdges, owner));
+        type = rowNumbers.computeIfAbsent(new Owner(ofEdges, owner), _ -> new RowNumbers());
       }
       if (type == null && header.file().isUnnamedRange(field.heading()) && !isMentioned(field)) {
         type = IGNORED;
@@ -160,18 +160,6 @@ final class Columns {
           "--type or --rename names a column that no file has: "
               + String.join(", ", unusedOptions));
     }
-  }
-
-  private ColumnType rowNumbers(Header header, Owner owner) {
-    if (!numbered.contains(owner)) {
-      new FirstRows(header)
-          .firstIn(header.fields().getFirst())
-          .ifPresent(first -> {
-            RowNumbers.requireStart(header, first);
-            numbered.add(owner);
-          });
-    }
-    return _ -> new RowNumbers();
   }
 
   private ColumnType propertyType(Header header, PropertyTypes.Property property, Field field) {

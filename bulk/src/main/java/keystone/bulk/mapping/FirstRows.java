@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -133,10 +132,6 @@ final class FirstRows {
               Object second = batch.columns()[other.index()].get(row);
               return first != null && second != null && !first.equals(second);
             });
-  }
-
-  Optional<String> firstIn(Field field) {
-    return valuesOf(field).stream().findFirst();
   }
 
   /** Whether the column counts up by ones, as far as was read. */
