@@ -194,7 +194,7 @@ public final class SlowMembers implements RollCall.Listener {
                 other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
   }
 
-  /** The gaps vary, so that the rounds cannot keep step with a member's stalls. */
+  /** The gaps vary widely, so that the rounds cannot keep step with a member's stalls. */
   private void round(long dueNanos) {
     long now = loop.nowNanos();
     shortage.note(now - dueNanos, now);
@@ -204,7 +204,7 @@ public final class SlowMembers implements RollCall.Listener {
     ownLoss.note(log.lossShare(), log.leadingTerm(), now);
     long number = rollCall.ask();
     rollCall.others().forEach(other -> health.get(other.position).sent(number, now));
-    long gapNanos = ROUND_NANOS / 2 + loop.random().nextLong(ROUND_NANOS / 2);
+    long gapNanos = ROUND_NANOS / 4 + loop.random().nextLong(ROUND_NANOS);
     long nextNanos = now + loop.pacer().timerDelayNanos(gapNanos, now);
     loop.schedule(gapNanos, () -> round(nextNanos));
   }
