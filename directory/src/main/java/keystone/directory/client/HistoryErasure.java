@@ -37,7 +37,7 @@ public final class HistoryErasure {
     if (state.inheritance().isUnfinished()) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
-          "this cluster's restore in place did not finish, so it cannot erase the earlier cluster's objects. Restore in place again, into a new cluster");
+          "this cluster's restore in place did not finish, so it cannot erase the earlier cluster's objects. Run that restore again");
     }
     List<String> named =
         state.listed().stream()
