@@ -432,6 +432,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | Q5r | A write takes a value of a constraint that is being built again | `RebuildTest` |
 | Q6a | A transaction's idempotency key is logged in its own partition only | `RebuildTest` |
 | Q6b | A mended half has no witness | `RebuildTest` |
+| Q6e | A command's key is lost with its partition | `RebuiltCommandKeysTest` |
+| Q6f | A rebuild frees the key of a delete that goes on | `RebuiltDeleteKeyTest` |
 | R2a | A node answers for any copy id | `CommitTest` |
 | R2b | A replica answers below its flush | The simulator |
 | R4 | The proxy ignores pending transactions | The simulator |
