@@ -46,7 +46,7 @@ commit, and still requires the later checkpoint to stay.
 
 Two probes stopped in their set-up, by the checker's mistakes, and were run again. Two of the new forms for `UnusedNamesTest` were invalid. A test of an
 overlapping repeat of a *take* could not be built, since the open repeat holds the checkpoint back. `simulate` was cut off three times before it gave a result,
-on an overloaded machine. The lint stopped at a warning in another change, and so did not reach the modules above `wire`.
+on an overloaded machine. One seed then passed. The lint stopped at a warning in another change, and so did not reach the modules above `wire`.
 
 ## Not tried
 
