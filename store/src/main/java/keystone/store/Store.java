@@ -329,17 +329,17 @@ public final class Store {
 
   /** Keeps a partition resident ahead of all others, or stops doing so. */
   public void pin(int partition, boolean pinned) {
-    tiers.heats().of(partition).setPinned(pinned);
+    tiers.heats().toMark(partition).setPinned(pinned);
   }
 
   /** Says whether another replica is meant to take a partition's reads. Memory goes to it last. */
   public void setStandby(int partition, boolean standby) {
-    tiers.heats().of(partition).setStandby(standby);
+    tiers.heats().toMark(partition).setStandby(standby);
   }
 
   /** Says whether this standby is the first that reads would turn to. Spare memory goes to it. */
   public void setSuccessor(int partition, boolean successor) {
-    tiers.heats().of(partition).setSuccessor(successor);
+    tiers.heats().toMark(partition).setSuccessor(successor);
   }
 
   /**

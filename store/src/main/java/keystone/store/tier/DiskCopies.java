@@ -1,6 +1,5 @@
 package keystone.store.tier;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import keystone.blob.cache.CachingBlobStore;
@@ -79,16 +78,18 @@ final class DiskCopies {
         : CompletableFuture.completedFuture(null);
   }
 
-  /**
-   * Once a round, stops copying unwanted objects. A whole copy stays until its room is needed,
-   * since a node that was only slow for a while gets its partitions back.
-   */
-  void tend(List<? extends StoredObject> objects) {
+  void beginRound() {
     usedBytes = blobs.usedBytes();
-    objects.stream().filter(object -> !object.loading).forEach(this::tend);
   }
 
-  private void tend(StoredObject object) {
+  /**
+   * Once a round, stops copying an unwanted object. A whole copy stays until its room is needed,
+   * since a node that was only slow for a while gets its partitions back.
+   */
+  void tend(StoredObject object) {
+    if (object.loading) {
+      return;
+    }
     object.unwantedRounds = isWanted(object) ? 0 : object.unwantedRounds + 1;
     boolean stillFilling =
         object.unwantedRounds == 1

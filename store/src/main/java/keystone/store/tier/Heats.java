@@ -1,6 +1,8 @@
 package keystone.store.tier;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
@@ -8,12 +10,21 @@ import keystone.model.io.ByteWriter;
 public final class Heats {
   private static final int FORMAT_VERSION = 1;
 
-  private final Int2ObjectLinkedOpenHashMap<Heat> byPartition = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<Heat> byPartition = new Int2ObjectOpenHashMap<>();
+
+  /** Those that have had data here. A node is told its part in every partition of the cluster. */
+  private final Int2ObjectMap<Heat> used = new Int2ObjectLinkedOpenHashMap<>();
 
   // After a restart with too little memory, placements have to say which partitions to load.
   private boolean restored;
 
+  /** For a partition that has data here. */
   public synchronized Heat of(int partition) {
+    return used.computeIfAbsent(partition, this::toMark);
+  }
+
+  /** For saying what this node's part in a partition is. That alone costs the rounds nothing. */
+  public synchronized Heat toMark(int partition) {
     return byPartition.computeIfAbsent(
         partition,
         _ -> {
@@ -27,8 +38,8 @@ public final class Heats {
   public synchronized byte[] save() {
     ByteWriter out = new ByteWriter();
     out.writeByte(FORMAT_VERSION);
-    out.writeVarInt(byPartition.size());
-    byPartition.forEach((partition, heat) -> {
+    out.writeVarInt(used.size());
+    used.forEach((partition, heat) -> {
       out.writeVarInt(partition);
       out.writeVarLong(Math.round(heat.level()));
     });
@@ -45,6 +56,6 @@ public final class Heats {
   }
 
   synchronized void endRound() {
-    byPartition.values().forEach(Heat::endRound);
+    used.values().forEach(Heat::endRound);
   }
 }

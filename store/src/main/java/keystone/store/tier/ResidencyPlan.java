@@ -1,8 +1,8 @@
 package keystone.store.tier;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,8 +86,8 @@ final class ResidencyPlan {
    */
   final SequencedMap<StoredObject, Omission> bodies = new LinkedHashMap<>();
 
-  final Set<StoredObject> footers = new HashSet<>();
-  final Set<StoredObject> keyPages = new HashSet<>();
+  final Set<StoredObject> footers = new ObjectOpenHashSet<>();
+  final Set<StoredObject> keyPages = new ObjectOpenHashSet<>();
   final boolean hasWindow;
   private final long budgetBytes;
   private final Omission coldLists;
@@ -107,11 +107,13 @@ final class ResidencyPlan {
     boolean mostlyFits = budgetBytes * RESIDENT_SHARE >= MOSTLY_FITS * (double) totalBytes;
     List<Candidate> ranked = rank(objects);
     // Nothing of a partition that is only stood in for may displace one that is served.
+    int end = 0;
     for (Use use : Use.values()) {
-      addFootersAndYoung(
-          use,
-          ranked.stream().filter(each -> each.use == use).map(Candidate::object).toList(),
-          mostlyFits);
+      List<StoredObject> ofUse = new ArrayList<>();
+      while (end < ranked.size() && ranked.get(end).use == use) {
+        ofUse.add(ranked.get(end++).object);
+      }
+      addFootersAndYoung(use, ofUse, mostlyFits);
       if (use == Use.ARRIVING) {
         completeWindows();
       }
@@ -144,7 +146,8 @@ final class ResidencyPlan {
       long cost = object.isYoung() ? object.sizeBytes() : Long.MAX_VALUE;
       candidates.add(new Candidate(object, use, (heat.level() + 1) * bonus / (double) cost));
     }
-    candidates.sort(Comparator.comparing(Candidate::use).thenComparingDouble(each -> -each.worth));
+    candidates.sort(
+        (a, b) -> a.use == b.use ? Double.compare(b.worth, a.worth) : a.use.compareTo(b.use));
     return candidates;
   }
 

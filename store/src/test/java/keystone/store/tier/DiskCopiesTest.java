@@ -177,7 +177,8 @@ class DiskCopiesTest {
 
   private void tend(DiskCopies copies, List<Segment> objects, int rounds) {
     for (int round = 0; round < rounds; round++) {
-      copies.tend(objects);
+      copies.beginRound();
+      objects.forEach(copies::tend);
       objects.forEach(copies::keep);
       simulation.runFor(Duration.ofSeconds(1));
     }
