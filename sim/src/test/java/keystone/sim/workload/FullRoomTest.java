@@ -68,6 +68,8 @@ class FullRoomTest {
   void aNodeThatRestartsWithSwappedWritesGetsNoneRefused() {
     calm = new CalmCluster(seed, 64, SMALL.withSwap(64 << 20));
     offerFor(1);
+    // A flush that ended as the outage began would be in the memory of only one node.
+    calm.simulation.runFor(Duration.ofSeconds(10));
     calm.cluster.setBlobErrorRate(1);
     offerFor(20);
 
