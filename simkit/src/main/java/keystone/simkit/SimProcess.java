@@ -236,7 +236,7 @@ public final class SimProcess implements Loop, Network {
     } else if (alive && paused) {
       heldWhilePaused.add(task);
     } else if (alive) {
-      task.run();
+      simulation.run(this, task);
     }
   }
 
@@ -283,7 +283,7 @@ public final class SimProcess implements Loop, Network {
 
   private void drain(ArrayDeque<Runnable> tasks) {
     while (alive && !tasks.isEmpty()) {
-      tasks.remove().run();
+      simulation.run(this, tasks.remove());
     }
   }
 }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import keystone.model.io.Levels;
@@ -19,6 +20,7 @@ public final class Simulation {
   private final SplittableRandom random;
   private final SimNetwork network = new SimNetwork(this);
   private Runnable afterEachStep = () -> {};
+  private BiConsumer<SimProcess, Runnable> runner = (_, task) -> task.run();
   private long nowNanos;
   private long scheduled;
   private long maxTurnNanos;
@@ -66,6 +68,15 @@ public final class Simulation {
   /** Sets a check of invariants. */
   public void afterEachStep(Runnable check) {
     afterEachStep = check;
+  }
+
+  /** Hands every task of a process to something that runs it at once, and may measure it. */
+  public void runTasksWith(BiConsumer<SimProcess, Runnable> newRunner) {
+    runner = newRunner;
+  }
+
+  void run(SimProcess process, Runnable task) {
+    runner.accept(process, task);
   }
 
   /** Runs a task later, outside any process. */

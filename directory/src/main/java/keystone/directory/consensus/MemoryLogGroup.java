@@ -40,6 +40,7 @@ public final class MemoryLogGroup {
   private final Map<Integer, Member> members = new TreeMap<>();
   private IntToDoubleFunction lossShares = _ -> 0;
   private @Nullable Member leader;
+  private boolean takesSnapshots = true;
 
   public MemoryLogGroup(int size) {
     this(size, (_, _) -> {});
@@ -77,6 +78,11 @@ public final class MemoryLogGroup {
   /** Sets what a member reports of its disk. A quorum of the others does not wait for it. */
   public void setSyncNanos(int position, long nanos) {
     requireNonNull(members.get(position)).syncNanos = nanos;
+  }
+
+  /** For a test that counts work, since the model takes far more of them than a real log. */
+  public void stopSnapshots() {
+    takesSnapshots = false;
   }
 
   /** Sets what the member at each position reports of its packets. The model itself loses none. */
@@ -370,7 +376,7 @@ public final class MemoryLogGroup {
           target.apply(applied.index(), entry);
         }
       }
-      if (leads() && applied.equals(log.end()) && log.size() >= SNAPSHOT_EVERY) {
+      if (takesSnapshots && leads() && applied.equals(log.end()) && log.size() >= SNAPSHOT_EVERY) {
         log = MemoryLog.of(StoredLog.ofSnapshot(applied, target.snapshot()));
       }
     }

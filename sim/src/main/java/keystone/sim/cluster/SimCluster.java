@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
@@ -101,6 +102,7 @@ public final class SimCluster {
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
   private double blobErrorRate;
   private int proxyLoops = 1;
+  private UnaryOperator<BlobStore> bucketView = UnaryOperator.identity();
   private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
   private BiFunction<BlobStore, Loop, Store> stores =
       (bucket, loop) -> new Store(bucket, storeSettings(), loop);
@@ -210,6 +212,11 @@ public final class SimCluster {
     this.stores = stores;
   }
 
+  /** Sets what the storage nodes that start from now on reach the bucket through. */
+  public void setBucketView(UnaryOperator<BlobStore> view) {
+    bucketView = view;
+  }
+
   /** Gives each proxy that starts from now on this many proxyLoops, which share its connections. */
   public void setLoopsPerProxy(int count) {
     proxyLoops = count;
@@ -307,6 +314,13 @@ public final class SimCluster {
     return booted.values().stream().mapToLong(last -> last.node.syncCount()).sum();
   }
 
+  /** How often those processes have asked a partition whether it has work. */
+  public long lookCount() {
+    return booted.values().stream()
+        .mapToLong(last -> last.node.replicas().agendas().lookCount())
+        .sum();
+  }
+
   private boolean reachesAnotherMember(SimProcess member) {
     return member.isAlive()
         && !member.isPaused()
@@ -324,7 +338,8 @@ public final class SimCluster {
                 task -> process.schedule(process.random().nextLong(BLOB_DELAY_NANOS), task)),
             () -> blobErrorRate,
             process.random());
-    BlobStore reachable = scenario.cold() ? withTiers(direct, machine, process) : direct;
+    BlobStore viewed = bucketView.apply(direct);
+    BlobStore reachable = scenario.cold() ? withTiers(viewed, machine, process) : viewed;
     Store store = stores.apply(reachable, process);
     StorageNode.Host host =
         new StorageNode.Host(

@@ -223,7 +223,7 @@ public final class Census {
         "packets: " + role(packet.from()) + " to " + role(packet.to()) + kind, 1.0, Double::sum);
   }
 
-  private static String role(String machine) {
+  static String role(String machine) {
     return machine.split("-", 2)[0];
   }
 }
