@@ -31,7 +31,6 @@ public final class Replica {
   private int logBytes;
   private int flushableBytes;
   private boolean hasUninstalled;
-  private long manifestIndex;
   private boolean led;
   private int reads;
   private volatile boolean readsAnnounced;
@@ -285,9 +284,5 @@ public final class Replica {
     hasUninstalled = copy != null && !copy.uninstalled().isEmpty();
     node.addToTotals(this, 1);
     node.changed(this);
-    if (copy != null && copy.latestManifestIndex() != manifestIndex) {
-      manifestIndex = copy.latestManifestIndex();
-      node.manifestChanged();
-    }
   }
 }

@@ -30,7 +30,6 @@ public final class Replicas {
   private long swappedBytes;
   private long logBytes;
   private long ledBytes;
-  private long manifestChanges;
   private Consumer<Replica> installer = _ -> {};
 
   public Replicas(LogEntries entries, Store store) {
@@ -131,11 +130,6 @@ public final class Replicas {
     return swappedBytes;
   }
 
-  /** It rises whenever any copy has another latest manifest. */
-  public long manifestChanges() {
-    return manifestChanges;
-  }
-
   /** Sets who is told as soon as a replica's new manifest is replicated. */
   public void onInstallable(Consumer<Replica> listener) {
     installer = listener;
@@ -143,10 +137,6 @@ public final class Replicas {
 
   void installable(Replica replica) {
     installer.accept(replica);
-  }
-
-  void manifestChanged() {
-    manifestChanges++;
   }
 
   LogEntries entries() {
@@ -164,7 +154,6 @@ public final class Replicas {
   void copyReplaced(Replica replica) {
     held.set(replica.partition(), replica.copy() != null);
     holding = null;
-    manifestChanged();
   }
 
   /** Adds a replica's figures to the node's totals, or with a sign of -1 takes them out. */
