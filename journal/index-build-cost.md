@@ -35,3 +35,5 @@ on a processor without that, and was taken out again: [the patch](radix-sort.pat
 By arithmetic, a node's 3.3 million rows, with their windows and files, waited 10 to 12 s for the pace alone, and 21 million would wait 27 s or more. The first million
 still go at 250,000 a second, so that small clusters are as they were. The rate then grows with the square of the rows done. Past a million a second, it is bounded by a
 third of the worker's time, so only cheap rows go faster. In `JobPaceTest`, 24 million rows of 100 ns take 13 s, where the old rule gives 29. Its effect on p99 was not measured.
+
+On many partitions the limit later turned out to be [jobs that took turns](overlapping-builds.md).
