@@ -34,6 +34,7 @@ final class AdminService {
   private final int position;
   private final long office;
   private final DirectoryState state;
+  private final BulkySender replies;
   private final Rounds rounds;
   private final Balancer balancer;
   private final FailureDetector detector;
@@ -49,6 +50,7 @@ final class AdminService {
       int position,
       long office,
       DirectoryState state,
+      BulkySender replies,
       Rounds rounds,
       Balancer balancer,
       FailureDetector detector,
@@ -59,6 +61,7 @@ final class AdminService {
     this.position = position;
     this.office = office;
     this.state = state;
+    this.replies = replies;
     this.rounds = rounds;
     this.balancer = balancer;
     this.detector = detector;
@@ -73,7 +76,7 @@ final class AdminService {
         !(request.command() instanceof AdminCommand.Status
             || request.command() instanceof AdminCommand.RequireHistory);
     if (changes && request.office() != office) {
-      from.send(new AdminReply(request.id(), office, "", status()));
+      replies.send(from, new AdminReply(request.id(), office, "", status()));
       return;
     }
     if (request.command() instanceof AdminCommand.Finalize) {
@@ -94,7 +97,7 @@ final class AdminService {
         if (changes && earlier == null && error.isEmpty()) {
           AUDIT.info("An operator at {} ran {}", from, request.command());
         }
-        from.send(new AdminReply(request.id(), 0, error, status()));
+        replies.send(from, new AdminReply(request.id(), 0, error, status()));
       }
     });
   }

@@ -3,16 +3,20 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
 
 /**
@@ -34,6 +38,10 @@ final class Deltas {
   private final Loop loop;
   private final Map<Long, byte[]> byBase = new HashMap<>();
   private final ArrayDeque<Placement> recent = new ArrayDeque<>();
+
+  /** Every node, by its id, in the order of their latest changes. */
+  private final SequencedMap<Integer, NodeInfo> nodes = new LinkedHashMap<>();
+
   private ClusterImage image;
 
   /** Every placement that changed after this version is in {@link #recent}. */
@@ -49,6 +57,7 @@ final class Deltas {
     proxiesChangedAt = image.version();
     namesChangedAt = image.version();
     busyUntilNanos = loop.nowNanos();
+    rememberNodesChangedAfter(-1);
     remember(
         image.placements().stream()
             .sorted(Comparator.comparingLong(Placement::changedAt))
@@ -62,10 +71,21 @@ final class Deltas {
           next.knownProxies().equals(image.knownProxies()) ? proxiesChangedAt : next.version();
       boolean sameNames = next.catalog().withNamesOf(image.catalog()).equals(next.catalog());
       namesChangedAt = sameNames ? namesChangedAt : next.version();
+      ClusterImage last = image;
       image = next;
+      if (!next.nodes().equals(last.nodes())) {
+        rememberNodesChangedAfter(last.version());
+      }
       byBase.clear();
       remember(changed);
     }
+  }
+
+  private void rememberNodesChangedAfter(long version) {
+    image.nodes().stream()
+        .filter(node -> node.changedAt() > version)
+        .sorted(Comparator.comparingLong(NodeInfo::changedAt))
+        .forEach(node -> nodes.putLast(node.id(), node));
   }
 
   private void remember(List<Placement> changed) {
@@ -132,8 +152,18 @@ final class Deltas {
   }
 
   private boolean manyNodesChanged(long baseVersion) {
-    return image.nodes().stream().filter(node -> node.changedAt() > baseVersion).count()
-        >= FEW_CHANGES;
+    return nodesChangedAfter(baseVersion).size() >= FEW_CHANGES;
+  }
+
+  private List<NodeInfo> nodesChangedAfter(long baseVersion) {
+    List<NodeInfo> changed = new ArrayList<>();
+    for (NodeInfo node : nodes.sequencedValues().reversed()) {
+      if (node.changedAt() <= baseVersion) {
+        break;
+      }
+      changed.add(node);
+    }
+    return changed;
   }
 
   /** The latest first. */
@@ -155,9 +185,15 @@ final class Deltas {
   }
 
   private byte[] encode(long baseVersion, Collection<Placement> candidates) {
+    List<NodeInfo> changed = nodesChangedAfter(baseVersion);
+    changed.sort(Comparator.comparingInt(NodeInfo::id));
     return image
         .since(
-            baseVersion, candidates, proxiesChangedAt > baseVersion, namesChangedAt > baseVersion)
+            baseVersion,
+            changed,
+            candidates,
+            proxiesChangedAt > baseVersion,
+            namesChangedAt > baseVersion)
         .encode();
   }
 }

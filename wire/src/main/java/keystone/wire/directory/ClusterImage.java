@@ -1,11 +1,8 @@
 package keystone.wire.directory;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToIntFunction;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.Level;
 import keystone.wire.Address;
@@ -137,22 +134,26 @@ public record ClusterImage(
 
   /** What takes the image of any version from the given one on to this one. */
   public ImageDelta since(long baseVersion) {
-    return since(baseVersion, placements, true, true);
+    return since(baseVersion, nodes, placements, true, true);
   }
 
   /**
-   * The same, for a caller that knows which placements can have changed, and whether the proxies
-   * and the catalog's names have.
+   * The same, for a caller that knows which nodes and placements can have changed, and whether the
+   * proxies and the catalog's names have.
    */
   public ImageDelta since(
-      long baseVersion, Collection<Placement> candidates, boolean withProxies, boolean withNames) {
+      long baseVersion,
+      Collection<NodeInfo> someNodes,
+      Collection<Placement> somePlacements,
+      boolean withProxies,
+      boolean withNames) {
     Catalog sent = withNames ? catalog : catalog.withNamesOf(Catalog.EMPTY);
     return new ImageDelta(
         baseVersion,
         version,
         clusterId,
-        nodes.stream().filter(node -> node.changedAt() > baseVersion).toList(),
-        candidates.stream().filter(placement -> placement.changedAt() > baseVersion).toList(),
+        someNodes.stream().filter(node -> node.changedAt() > baseVersion).toList(),
+        somePlacements.stream().filter(placement -> placement.changedAt() > baseVersion).toList(),
         catalog.version() > baseVersion ? sent : null,
         !withNames,
         withProxies ? knownProxies : null,
@@ -184,29 +185,12 @@ public record ClusterImage(
     return new ClusterImage(
         delta.version(),
         delta.clusterId(),
-        overlay(nodes, delta.nodes(), NodeInfo::id),
-        overlay(placements, delta.placements(), Placement::partition),
+        ChunkedList.overlay(nodes, delta.nodes(), NodeInfo::id),
+        ChunkedList.overlay(placements, delta.placements(), Placement::partition),
         changed == null || changed.version() == catalog.version() ? catalog : changed,
         Objects.requireNonNullElse(delta.proxies(), knownProxies),
         delta.expiredSessions(),
         delta.ownerRecord(),
         delta.level());
-  }
-
-  /** New items must come in the order of their indexes. */
-  private static <T> List<T> overlay(List<T> base, List<T> changes, ToIntFunction<T> index) {
-    if (changes.isEmpty()) {
-      return base;
-    }
-    List<T> all = new ArrayList<>(base);
-    for (T change : changes) {
-      int at = index.applyAsInt(change);
-      if (at == all.size()) {
-        all.add(change);
-      } else {
-        all.set(at, change);
-      }
-    }
-    return Collections.unmodifiableList(all);
   }
 }
