@@ -41,6 +41,7 @@ The rest are shares of single profiles of 10 s, on four cores that the members s
 | Netty's leak detection is off in members too | 3.2% | None |
 | `ChunkedList`: an image shares the placements that did not change | 64 KB copied for each change, in every process | 1 KB, by calculation |
 | `SequenceSet.intersects`, so that untouched batches are not copied | 3.3% in the wide run | Not measured by itself |
+| A snapshot's image is encoded on Raft's thread | 25 ms on the loop every 10 s in the wide run | Not measured |
 | The status is encoded on the balancer's thread | A whole image on the loop for each call | Not measured |
 
 With `Holdings` alone, the command above answered 8,466 ticks a second in place of 3,978, and a commit's tick had a p99 of 35 ms in place of 126. The loop was no less busy,

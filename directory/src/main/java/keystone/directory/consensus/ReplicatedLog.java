@@ -2,6 +2,7 @@ package keystone.directory.consensus;
 
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
 
@@ -94,7 +95,12 @@ public interface ReplicatedLog {
       return 0;
     }
 
-    byte[] snapshot();
+    /** Captures the state now. Any thread may then finish its encoding. */
+    Supplier<byte[]> captureSnapshot();
+
+    default byte[] snapshot() {
+      return captureSnapshot().get();
+    }
 
     /** Replaces all state with a snapshot's, or with the initial state if it is empty. */
     void restore(byte[] snapshot);

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
 import keystone.directory.consensus.ElectionTimeout;
@@ -267,16 +268,17 @@ final class RaftRun extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    CompletableFuture<byte[]> state = new CompletableFuture<>();
+    CompletableFuture<Supplier<byte[]>> state = new CompletableFuture<>();
     loop.execute(() -> {
       if (stopped) {
         state.cancel(false);
       } else {
-        state.complete(machine.snapshot());
+        state.complete(machine.captureSnapshot());
       }
     });
     state
         .orTimeout(SNAPSHOT_TIMEOUT_MILLIS, MILLISECONDS)
+        .thenApplyAsync(Supplier::get, blocking)
         .whenCompleteAsync(
             (bytes, failure) ->
                 done.run(

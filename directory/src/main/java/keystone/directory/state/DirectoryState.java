@@ -3,6 +3,7 @@ package keystone.directory.state;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.io.ByteReader;
@@ -421,10 +422,26 @@ public final class DirectoryState {
   }
 
   public byte[] snapshot() {
+    return captureSnapshot().get();
+  }
+
+  /** Encodes all but the image, which is large and immutable, and so is left to any thread. */
+  public Supplier<byte[]> captureSnapshot() {
+    ClusterImage captured = image;
+    byte[] tables = encodeTables();
+    return () -> {
+      ByteWriter out = new ByteWriter();
+      out.writeByte(SNAPSHOT_FORMAT);
+      out.writeLevel(captured.level());
+      captured.since(0).write(out);
+      out.writeRaw(tables, 0, tables.length);
+      return out.toArray();
+    };
+  }
+
+  private byte[] encodeTables() {
     ByteWriter out = new ByteWriter();
-    out.writeByte(SNAPSHOT_FORMAT);
-    out.writeLevel(level);
-    image.since(0).write(out);
+    out.setLevel(level);
     out.writeVarLong(version);
     out.writeVarInt(partitions);
     out.writeVarInt(expectedNodes);
