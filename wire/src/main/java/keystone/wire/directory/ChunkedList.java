@@ -25,6 +25,7 @@ public final class ChunkedList<T> extends AbstractList<T> implements RandomAcces
    * The base, with each change in place of the item at its index. New items must come in the order
    * of their indexes.
    */
+  @SuppressWarnings("ReferenceEquality") // A chunk is copied only while it is still shared.
   public static <T> List<T> overlay(List<T> base, List<T> changes, ToIntFunction<T> index) {
     if (changes.isEmpty()) {
       return base;
