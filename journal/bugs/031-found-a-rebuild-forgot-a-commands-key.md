@@ -24,3 +24,18 @@ partition survived. Below level 3 nothing changes.
 `RebuildTest.butNotOneThatAlsoChangedTheCatalog` no longer leaves out the keys of lost partitions.
 
 **Not checked.** Real processes, signed-in users, and a second loss before the archive has the first rebuild.
+
+## A relative: a delete in stages
+
+**How it showed.** A keyed `DETACH DELETE` had listed its vertex when that vertex's partition was lost. The list survived, so the cluster completed the
+delete after the rebuild. Yet the key was free, and the repeat deleted a new vertex with the same key.
+
+**Cause.** The transaction's only write that counted was the hold of its vertex, and that had gone back.
+
+**Fix.** The list of deletes counts as a write, so it carries a witness and is among the record's partitions. Treating such a transaction as one that changed
+the catalog would have kept the key even when the list is lost too, where the repeat is what finishes the work.
+
+**Cost.** If the whole delete ended in the last second, its vertex comes back without its edges to other partitions, and the key stays, as for any
+transaction that is kept in part.
+
+**Tests.** `RebuiltDeleteKeyTest` failed before, with the key's partition lost and with it kept. The broken rule is Q6f.

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class UsedKeys {
   public static final int LABEL = Catalog.FIRST_INTERNAL_LABEL;
 
+  /** That of the list of staged deletes (I3). */
+  public static final int DELETE_LIST = Catalog.FIRST_INTERNAL_LABEL + 1;
+
   private UsedKeys() {}
 
   /** The partitions in which these change what users see, in ascending order. */
@@ -63,8 +66,10 @@ public final class UsedKeys {
     return share.stream().filter(change -> witnessedBy(change) == null).toList();
   }
 
+  /** Users see a listed delete too, since the cluster completes it. */
   private static boolean isVisible(Change change) {
-    return change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL
+    int label = change.vertex().label();
+    return (label < Catalog.FIRST_INTERNAL_LABEL || label == DELETE_LIST)
         && !(change instanceof Change.HoldPair || change instanceof Change.HoldName);
   }
 }

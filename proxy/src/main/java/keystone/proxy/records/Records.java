@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The labels of the system's records, which are part of the stored format, and what they share. */
 final class Records {
   static final int IDEMPOTENCY_KEY = UsedKeys.LABEL;
-  static final int STAGED_DELETES = Catalog.FIRST_INTERNAL_LABEL + 1;
+  static final int STAGED_DELETES = UsedKeys.DELETE_LIST;
   static final int ENDINGS = Catalog.FIRST_INTERNAL_LABEL + 2;
   static final int PACKED_ENDINGS = Catalog.FIRST_INTERNAL_LABEL + 3;
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
@@ -140,22 +141,24 @@ abstract class RebuildFixture {
 
   /** Gives "ok", or else the failure's code. */
   String runKeyed(int key, String statement) {
+    return simulation.await(startKeyed(key, statement), LIMIT);
+  }
+
+  CompletableFuture<String> startKeyed(int key, String statement) {
     Statements proxy = proxies.getFirst();
     TransactionOptions options =
         new TransactionOptions(
             false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("idempotencyKey", "k" + key));
-    return simulation.await(
-        Fiber.submit(
-            proxy.process(),
-            () -> {
-              try (Transaction transaction = proxy.database().begin(options)) {
-                CalmCluster.autoCommit(transaction, statement, Map.of());
-              } catch (KeystoneException e) {
-                return e.code().name();
-              }
-              return "ok";
-            }),
-        LIMIT);
+    return Fiber.submit(
+        proxy.process(),
+        () -> {
+          try (Transaction transaction = proxy.database().begin(options)) {
+            CalmCluster.autoCommit(transaction, statement, Map.of());
+          } catch (KeystoneException e) {
+            return e.code().name();
+          }
+          return "ok";
+        });
   }
 
   <T> T await(Supplier<T> work) {
