@@ -24,3 +24,7 @@ committed, and which calls only after a drop, takes a checkpoint before it meets
 **Tests.** Three new cases of `KeyedCommandTest`, which failed before the fix. The broken rules are W9m and W9n.
 
 **Not checked.** On real processes only a drop and its repeat were run, over HTTP, and no crash.
+
+**Found later.** Of six overlapping drops under one key, one was told that there is no such checkpoint. The list of checkpoints is newer than the snapshot at
+which the key is looked for. A keyed transaction that misses its checkpoint is now replayed once, and so meets the key.
+`KeyedCommandTest.norIsItToldThatTheCheckpointIsMissing` failed before.

@@ -24,6 +24,7 @@ public final class AdministrativeCalls {
   private final boolean readOnly;
   private final boolean keyed;
   private boolean holds = true;
+  private boolean hasLookedAgain;
   private Position settled = Position.START;
 
   /** Takes whether the transaction may only read, and whether it has an idempotency key. */
@@ -77,6 +78,13 @@ public final class AdministrativeCalls {
 
   boolean areKeyed() {
     return keyed;
+  }
+
+  /** True once for a keyed transaction, which may then be replayed to look at its key again. */
+  boolean tryToLookAgain() {
+    boolean may = keyed && !hasLookedAgain;
+    hasLookedAgain = true;
+    return may;
   }
 
   boolean holds() {

@@ -14,6 +14,7 @@ import keystone.model.io.Level;
 import keystone.proxy.access.Audit;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.cluster.CheckpointSnapshots;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.retry.WaitEnded;
 import keystone.query.graph.Checkpoints;
 import keystone.wire.directory.SessionCommand;
@@ -81,7 +82,12 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
   }
 
   private long versionToDrop(String name) {
-    Checkpoint checkpoint = find(name, look());
+    HistoryState state = look();
+    if (state.named(name).isEmpty() && client.caller().calls().tryToLookAgain()) {
+      // The list is newer than the snapshot, so the key's first call may have dropped it (W9).
+      throw new StaleSnapshot(ErrorCode.CONFLICT, "There is no checkpoint named '" + name + "'");
+    }
+    Checkpoint checkpoint = find(name, state);
     if (isDroppedInDraft(checkpoint)) {
       throw CheckpointSnapshots.missing(name);
     }

@@ -156,6 +156,17 @@ final class KeyedCommandTest {
   }
 
   @Test
+  void norIsItToldThatTheCheckpointIsMissing() {
+    secured.root(TAKE);
+    OpenTransaction repeat = begin("once");
+    repeat.run("RETURN 1");
+    assertThat(keyed("once", true, DROP)).isEqualTo("ok");
+
+    assertThat(repeat.run(DROP)).startsWith("ALREADY_APPLIED");
+    assertThat(keyed("other", true, DROP)).startsWith("ARGUMENT");
+  }
+
+  @Test
   void butAKeyThatIsFreeDropsIt() {
     OpenTransaction open = begin("once");
     open.run("RETURN 1");
