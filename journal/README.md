@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options that were tried
 describe the code as it was when they were written, and also keep past measurements. [The manual](../README.md#documentation) describes the
 product as it is now.
 
-[bugs/](bugs/README.md) has an entry for each bug that was found in releases 0.2.0 to 0.3.0.
+[bugs/](bugs/README.md) has an entry for each bug that was found in releases 0.2.0 to 0.3.1.
 
 ## Background
 
@@ -91,6 +91,7 @@ product as it is now.
 | [cypher-front-end](cypher-front-end.md) | The grammar, its limits, and the comparison with Neo4j |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of release 0.2.0's bugs cost in CPU and latency |
 | [cost-of-fixes-0.3.0](cost-of-fixes-0.3.0.md) | What the fixes of release 0.3.0's bugs cost |
+| [cost-of-fixes-0.3.1](cost-of-fixes-0.3.1.md) | What the fixes of release 0.3.1's bugs cost |
 | [users-promises](users-promises.md) | Where the users' pages disagreed, and which weaker promises are designs |
 | [operators-promises](operators-promises.md) | The same for the operators' pages |
 | [differential](differential.md) | Comparing generated statements with Neo4j, and the verdict on each difference |
@@ -140,6 +141,7 @@ product as it is now.
 | [backup](backup.md) | Backing up objects instead of rows |
 | [monitoring](monitoring.md) | Metrics, logs and the status page |
 | [format-levels](format-levels.md) | Upgrades without stopping, how two levels are tested, and a zone's maintenance |
+| [skipping-a-level](skipping-a-level.md) | Opening a stopped cluster of a level that the build no longer runs beside |
 | [history](history.md) | Checkpoints and the archive |
 | [web-access](web-access.md) | WebSocket and the Query API, and other sites' pages |
 | [packaging](packaging.md) | A chart that is tested without Kubernetes, and the bucket's addresses |
@@ -172,6 +174,8 @@ product as it is now.
 | [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
 | [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
+| [two-billion](two-billion.md) | Two billion vertices on 96 machines |
+| [half-cause](half-cause.md) | Why that graph was ten times slower: the leader's loop |
 | [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |
 | [newcomer-read](newcomer-read.md) | Where a reader new to the code stumbled |
 | [peak-after-stalls](peak-after-stalls.md) | The main job against 22c4b910 in three runs, overload, and the deep and light shapes |

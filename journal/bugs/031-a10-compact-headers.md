@@ -14,7 +14,7 @@ none did. So whether a line is hit depends on lengths and on inlining, and no se
 | Accept only a JDK with the fix | No backport to 25 was found |
 | Turn the flag off | Chosen |
 
-**Cost.** Each object is four bytes larger before alignment. This entry has no measurement of that.
+**Cost.** Each object is four bytes larger before alignment. [The cost of the fixes](../cost-of-fixes-0.3.1.md) has the measurements.
 
 **Test.** `CompilerOptionsTest.aCopyOfACopyKeepsItsFirstBytes` failed with the flag, and passes without.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug of releases 0.2.0 to 0.3.0, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
+One entry for each bug of releases 0.2.0 to 0.3.1, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
 All finders were models. What is still open is in the [known issues](../../docs/known-issues.md), and [the final check](030-final-check.md) has the last runs.
 
 ## Lost, misplaced or repeated writes
@@ -348,3 +348,48 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A repeated `CREATE CONSTRAINT` named no duplicates](030-found-a-repeat-named-no-duplicates.md)
 - [Two reproductions failed once, on a machine that was also running the test suite](030-found-two-reproductions-failed-once.md)
 - [The final check of release 0.3.1](030-final-check.md)
+
+## Found in release 0.3.1
+
+- [A null for an unused name left a write blind](031-a1-unused-name-left-a-write-blind.md)
+- [The planner took two variables with one name for the same](031-a2-planner-went-by-names.md)
+- [A repeated delete of a supernode was "already applied" while its edges showed](031-a3-a-repeat-answered-too-early.md)
+- [A retired cluster could take its bucket back](031-a4-retired-cluster-took-its-bucket-back.md)
+- [One node's flag deleted the cluster's history](031-a5-one-nodes-flag-deletes-history.md)
+- [A second backup under one name copied nothing](031-a6-second-backup-copied-nothing.md)
+- [Fast clocks expired edges early](031-a7-fast-clocks-expired-edges-early.md)
+- [A cutoff took edges and dropped them](031-a7-late-edges-under-a-cutoff.md)
+- [`import` dropped a first column that had no heading](031-a8-unnamed-first-column.md)
+- [`admin erase` overlooked an old cache](031-a9-old-cache-folder.md)
+- [An unfinished restore served a schema with no graph](031-a9-unfinished-restore-served.md)
+- [Compact object headers let the compiler zero the start of a copied array](031-a10-compact-headers.md)
+- [Uploads passed for done with objects missing](031-a11-uploads-reported-missing.md)
+- [A rebuild expired the edges that it brought back](031-a12-a-rebuild-expired-revived-edges.md)
+- [The differences from Neo4j that nobody had read](031-a12-differences-from-apoc.md)
+- [A first row that reads as a header, and stray quotes](031-02-header-and-quotes.md)
+- [A cutoff from before 1972 expired every edge](031-4-a-cutoff-from-before-1972.md)
+- [Empty endpoints that swapped addresses spoiled a bucket](031-6-empty-endpoints-swapped.md)
+- [`import` dropped a row that spelt Excel's `sep=` line](031-07-delimiter-line.md)
+- [A retention that was set under slow clocks is no bug](031-8-a-retention-under-slow-clocks.md)
+- [Old events showed metadata by name, and lacked edges](031-9-old-events-showed-metadata-by-name.md)
+- [Invalid literals failed late, or gave null](031-10-invalid-literals.md)
+- [A checkpoint's drop stayed while its idempotency key was free](031-12-a-checkpoints-drop-left-its-key-free.md)
+- [After a rebuild, a key outlived all of its transaction's writes](031-13-a-key-outlived-its-writes.md)
+- [Lookups went by entries that nobody had checked](031-15-lookups-by-unchecked-entries.md)
+- [History was dated early, and a restore held later writes](031-16-history-was-dated-early.md)
+- [A statement's new label hid a key from it at once](031-17-a-new-label-hid-a-key-at-once.md)
+- [A failed `CREATE CONSTRAINT` named no duplicates](031-18-a-failed-build-named-no-duplicates.md)
+- [Proxies that shared an address hid each other's transactions](031-19-proxies-at-one-address.md)
+- [A statement read two values for a hidden property that it had set](031-20-own-hidden-values.md)
+- [`admin erase` succeeded without knowing](031-21-erasure-that-cannot-know.md)
+- [The feed told a hidden key's partition](031-23-the-feed-told-a-hidden-keys-partition.md)
+- [Old checkpoints showed hidden vertices that had been deleted](031-24-old-checkpoints-showed-deleted-vertices.md)
+- [Repeated restores in place put erasure off](031-25-repeated-restores.md)
+- [An index build took an earlier release's segment in one job](031-stall-19-an-index-build-took-a-large-segment-whole.md)
+- [Under an idempotency key, a constraint's build ended with its transaction](031-stall-21-a-keyed-build-ended-with-its-transaction.md)
+- [The degree of an expiring type read the whole list](031-stall-22-an-expiring-degree.md)
+- [A command's request had no deadline](031-stall-24-commands-had-no-deadline.md)
+- [Four faults of the Helm chart](031-d-chart.md)
+- [The image's start-up cache crashed on another kind of CPU](031-d-start-up-cache.md)
+- [A change of team freed a user's idempotency keys](031-found-a-change-of-team-freed-a-key.md)
+- [A rebuild forgot the idempotency key of a command](031-found-a-rebuild-forgot-a-commands-key.md)

@@ -1,0 +1,16 @@
+# What the fixes of release 0.3.1's bugs cost
+
+Several of [the fixes](bugs/README.md#found-in-release-031) lie on the main job's path: every lookup of a name can now end blindness, a `MERGE` that matches checks for a
+staged delete, `expireBefore` takes one more tick, and objects have full headers again. The last round of fixes cost 5%, so this one was measured before any work on speed.
+
+`churn` ran in the small shape at 13,000 traversals a second, with the seed 80311, on a quiet EPYC machine. One build of the benchmark drove both, in turns.
+
+| Servers | CPU a traversal, µs | Traversals' p99, ms | Writes' p99, ms | Index builds, and the longest, s |
+|---|---|---|---|---|
+| df25f7de (0.3.1) | 413, 423, 410 | 23.6, 30.3, 24.2 | 34.6, 42.8, 35.3 | 13, 13, 12; 11.6 |
+| 8988a68e (the fixes) | 426, 406, 412 | 25.9, 25.2, 24.7 | 37.9, 36.4, 35.6 | 12, 13, 12; 9.2 |
+
+All six runs held, with no error and no wrong answer in 982,708 each. The medians are 413 and 412 µs, so the fixes together cost less than the 2.5% by which runs differ.
+`expireBefore` itself went from a median of 26 to 31 ms to one of 37 to 38, which is the further tick.
+
+The fixes were not measured one by one, and the Light and Deep shapes were not run on this commit.
