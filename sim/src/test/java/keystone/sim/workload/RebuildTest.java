@@ -298,10 +298,13 @@ final class RebuildTest extends RebuildFixture {
 
   @Test
   void butNotOneThatAlsoChangedTheCatalog() {
-    String change =
-        "CREATE (:A {id: %d}) WITH 1 AS one CALL keystone.setTimeProperty('T%<d', 'ts')";
     isLost = (_, message) -> message instanceof ShardOrder;
-    IntStream.range(100, 140).forEach(id -> runOnce(id, change.formatted(id)));
+    for (int id = 100; id < 140; id++) {
+      runOnce(
+          id,
+          "CREATE (:A {id: %d}) WITH 1 AS one CALL keystone.setTimeProperty('T%<d', 'ts')"
+              .formatted(id));
+    }
     loseDisks(victims);
     isLost = (_, _) -> false;
     rebuild();
