@@ -23,9 +23,26 @@ the new cluster's settings, since the bucket does not record the earlier one's.
 The record of a deleted vertex's last labels waits until the earliest checkpoint has it. After a restore in place that was the empty cluster's checkpoint, so the
 record waited K again. Such checkpoints are now passed over, and inherited records go in the next round.
 
-**What stays.** I expected that to close the matter, and it does not. The record waits K, then for a purge, then K in a checkpoint, which is the whole deadline. A restore in
-place during that last K adds another. Giving purges a third K less would cost 38% more uploads for them by arithmetic, and no time at all is left for them once `--history` is over 4/15 of
-the deadline. Neither that nor an earlier purge for these records alone, which has the same limit, was built. What is late is a keyed 64-bit digest and its labels.
+That was expected to close the matter, and did not. The record waits K, then for a purge, then K in a checkpoint, which is the whole deadline. A restore in
+place during that last K adds another. A tester, a model, took it from there.
 
-**Tests.** `RepeatedRestoresTest`, whose three cases failed without the fixes. Its earlier case asked that the first history go while the second stays, which would not have erased
-anything. `ErasureDeadlineTest` has the sum that stays open. Nothing here was run on real processes.
+| Option | Verdict |
+|---|---|
+| Give purges a third K less, everywhere or only for these records | 38% more uploads for them by arithmetic, and no time at all is left once `--history` is over 4/15 of the deadline, as `2d` of `7d` is |
+| Allow less history, or a shorter stay after a restore | Running clusters would lose history that they were promised |
+| Refuse a first restore too | It stops a recovery from disaster, for the sake of a digest |
+| Seal the records with keys that rotate | Sound, but rotation is needless: only another cluster can keep them too long |
+| **Seal them with one secret that the bucket never holds** | Chosen. A restored cluster has no use for the records, since checkpoints do not come back, and it has no way to read them |
+
+The catalog's secret would not do, since every description holds it. The new one is in the directory's image, from level 3. A record's id also held 32 bits of
+the vertex's unkeyed hash, so that it lay in the same partition however many there were. It now shares only the partition, whose number is fixed for as long as a cluster
+needs its records. The same secret protects the records in backups.
+
+**Cost.** Eight bytes in each change of the image. A record takes a second digest, an AES key wrap and up to 15 more bytes, and a limited user's read of a checkpoint looks in two places. None of that was timed.
+
+**What is left.** Opaque rows can outlast the deadline. They show that something in a partition was deleted at some version. Records from before `admin finalize` are plain, and have
+gone within one deadline of it, or a checkpoint's life more after a restore in place. The replaced cluster's members hold the secret, so the manual says to wipe its disks.
+
+**Tests.** `RepeatedRestoresTest`, whose first three cases failed without the fixes. Its earlier case asked that the first history go while the second stays, which would not have erased
+anything. The fourth deletes one vertex in two clusters with one catalog, and finds nothing in common between the records. It replaces a sum in `ErasureDeadlineTest` that no
+settings could meet. K13d is the old behaviour, and K13e forgets the plain records. `LastLabelsTest` asserted the 32 shared bits, and now asserts the partition, with seven of them.

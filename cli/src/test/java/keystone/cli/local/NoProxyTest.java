@@ -35,7 +35,8 @@ final class NoProxyTest {
             proxies,
             List.of(),
             OwnerRecord.NONE,
-            Level.NEWEST);
+            Level.NEWEST,
+            0);
     ClusterStatus status =
         new ClusterStatus(
             0,

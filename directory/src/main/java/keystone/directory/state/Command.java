@@ -38,6 +38,9 @@ public sealed interface Command {
   /** Sets the secret that hashed ids are keyed by, unless there is one. */
   record KeyIds(long secret) implements Command {}
 
+  /** Sets the image's secret, unless there is one. It needs the third format level. */
+  record SetSecret(long secret) implements Command {}
+
   record Register(Registration registration) implements Command {}
 
   /** Records how far storage processes have written their logs. */

@@ -53,6 +53,7 @@ public final class DirectoryState {
   private OwnerRecord ownerRecord;
   private long version;
   private long clusterId;
+  private long secret;
   private int level;
   private int partitions;
   private int expectedNodes;
@@ -69,6 +70,7 @@ public final class DirectoryState {
     ownerRecord = image.ownerRecord();
     clusterId = image.clusterId();
     level = image.level();
+    secret = image.secret();
     nodes = new NodeTable(image.nodes());
     placements = new PlacementTable(nodes, image.placements());
   }
@@ -232,6 +234,7 @@ public final class DirectoryState {
         || current.version() == version
         || !ownerRecord.equals(image.ownerRecord())
         || level != image.level()
+        || secret != image.secret()
         || clusterId != image.clusterId()) {
       image =
           new ClusterImage(
@@ -243,7 +246,8 @@ public final class DirectoryState {
               sessions.proxies(),
               sessions.expired(),
               ownerRecord,
-              level);
+              level,
+              secret);
     }
   }
 
@@ -258,6 +262,7 @@ public final class DirectoryState {
       case Command.RaiseLevel(int next) -> raiseLevel(next);
       case Command.Maintain maintain -> nodes.maintain(maintain.zone(), version);
       case Command.KeyIds(long secret) -> catalog.edit(editor -> editor.keyIds(secret));
+      case Command.SetSecret(long first) -> secret = secret == 0 ? first : secret;
       case Command.Locate(List<Address> members) -> ownerRecord = ownerRecord.locatedAt(members);
       case Command.TakeBucket(int ownerEpoch, long token) -> {
         ownerRecord = ownerRecord.takenOver(ownerEpoch, token);

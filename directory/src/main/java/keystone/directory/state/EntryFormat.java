@@ -73,6 +73,10 @@ public final class EntryFormat {
         out.writeByte(50);
         out.writeLong(secret);
       }
+      case Command.SetSecret(long secret) -> {
+        out.writeByte(51);
+        out.writeLong(secret);
+      }
       case Command.TakeOffice(long office) -> {
         out.writeByte(20);
         out.writeLong(office);
@@ -251,6 +255,7 @@ public final class EntryFormat {
       case 23 -> new Command.MoveCutoff(in.readVarInt(), in.readSignedVarLong());
       case 20 -> new Command.TakeOffice(in.readLong());
       case 70 -> new Command.ChangeHistory(HistoryCommand.read(in), in.readLong(), in.readLong());
+      case 51 -> new Command.SetSecret(in.readLong());
       case 50 -> new Command.KeyIds(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };

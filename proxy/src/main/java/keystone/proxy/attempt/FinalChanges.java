@@ -74,7 +74,7 @@ public final class FinalChanges {
                 attempt::openCommitted,
                 attempt.catalog(),
                 attempt.snapshot().version(),
-                attempt.snapshot().partitionCount())
+                attempt.snapshot().image())
             .recordsFor(changes);
     records.forEach(record -> attempt.charge(Footprint.of(record.properties())));
     return records.isEmpty() ? changes : Stream.concat(changes.stream(), records.stream()).toList();

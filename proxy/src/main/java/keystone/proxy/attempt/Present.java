@@ -51,7 +51,7 @@ final class Present implements RawGraph.Today {
     this.lifeline = lifeline;
     this.viewOf = viewOf;
     this.pastVersion = past.version();
-    this.endings = new LaterEndings(then, this, catalog, charge);
+    this.endings = new LaterEndings(then, this, () -> view().snapshot().image(), charge);
   }
 
   @Override
@@ -61,15 +61,20 @@ final class Present implements RawGraph.Today {
 
   @Override
   public Read open(ReadSpec spec, ReadInput input, Guess guess) {
-    if (view == null) {
-      view = viewOf.apply(services.directory().awaitSnapshot(lifeline));
-      view.willOnlyRead();
-    }
+    ReadView today = view();
     if (!isChecked) {
       requireEndingsKept();
       isChecked = true;
     }
-    return services.reads().open(view, spec, input, List.of());
+    return services.reads().open(today, spec, input, List.of());
+  }
+
+  private ReadView view() {
+    if (view == null) {
+      view = viewOf.apply(services.directory().awaitSnapshot(lifeline));
+      view.willOnlyRead();
+    }
+    return view;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import keystone.directory.client.ReadVersion;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.wire.directory.ClusterImage;
 
 /**
  * A version that some of one loop's transactions read at. Until each has released it, {@link
@@ -34,6 +35,10 @@ public final class Snapshot {
 
   public long version() {
     return version.version();
+  }
+
+  public ClusterImage image() {
+    return version.image();
   }
 
   public Catalog catalog() {

@@ -11,12 +11,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import keystone.model.PropertyMap;
-import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Change;
 import keystone.query.graph.EntryTable;
+import keystone.wire.directory.ClusterImage;
 
 /**
  * Records the labels with which a transaction deletes vertices, so that one which was hidden stays
@@ -26,7 +26,7 @@ import keystone.query.graph.EntryTable;
  * @param version that of the snapshot
  */
 public record LastLabels(
-    EntryTable.Reader stored, Catalog catalog, long version, int partitionCount) {
+    EntryTable.Reader stored, Catalog catalog, long version, ClusterImage image) {
   /** A record takes more of a node's room than a delete does, so more vertices share packs. */
   private static final int MOST_APART = 10_000;
 
@@ -35,7 +35,11 @@ public record LastLabels(
   /** What to commit with these changes. */
   public List<Change.PutVertex> recordsFor(List<Change> changes) {
     Map<VertexId, PropertyMap> last = lastMarks(changes);
-    return last.size() <= MOST_APART ? apart(last) : packed(last);
+    if (last.isEmpty()) {
+      return List.of();
+    }
+    EndingFormat format = new EndingFormat(image);
+    return last.size() <= MOST_APART ? apart(last, format) : packed(last, format);
   }
 
   /** Of the stored vertices that are deleted, and whose labels can ever have changed. */
@@ -75,44 +79,41 @@ public record LastLabels(
     return last;
   }
 
-  private List<Change.PutVertex> apart(Map<VertexId, PropertyMap> last) {
+  private List<Change.PutVertex> apart(Map<VertexId, PropertyMap> last, EndingFormat format) {
     Map<VertexId, VertexId> byRecord = new LinkedHashMap<>();
-    last.keySet().forEach(vertex -> byRecord.put(Ending.recordOf(vertex, catalog), vertex));
+    last.keySet().forEach(vertex -> byRecord.put(format.recordOf(vertex), vertex));
     Map<VertexId, PropertyMap> earlier = FetchedRows.whole(stored, byRecord.keySet());
     List<Change.PutVertex> records = new ArrayList<>();
     byRecord.forEach((record, vertex) -> {
       PropertyMap marks = Objects.requireNonNull(last.get(vertex));
-      List<Ending> endings = new ArrayList<>(Ending.allIn(earlier.get(record)));
+      List<Ending> endings = new ArrayList<>(format.allIn(earlier.get(record)));
       endings.removeIf(ending -> ending.marks().equals(marks));
-      endings.add(new Ending(version, marks, List.of(Ending.digestOf(vertex, catalog))));
-      records.add(new Change.PutVertex(record, Ending.rowOf(endings)));
+      endings.add(new Ending(version, marks, List.of(format.digestOf(vertex))));
+      records.add(new Change.PutVertex(record, format.rowOf(endings)));
     });
     return records;
   }
 
-  private List<Change.PutVertex> packed(Map<VertexId, PropertyMap> last) {
+  private List<Change.PutVertex> packed(Map<VertexId, PropertyMap> last, EndingFormat format) {
     record Kind(int partition, PropertyMap marks) {}
     Map<Kind, List<VertexId>> byKind = new LinkedHashMap<>();
     last.forEach((vertex, marks) ->
         byKind
             .computeIfAbsent(
-                new Kind(vertex.partition(partitionCount), marks), _ -> new ArrayList<>())
+                new Kind(vertex.partition(image.partitionCount()), marks), _ -> new ArrayList<>())
             .add(vertex));
     List<Change.PutVertex> packs = new ArrayList<>();
     byKind.forEach((kind, vertices) ->
         vertices.stream()
             .gather(Gatherers.windowFixed(PACK_VERTICES))
-            .forEach(some -> packs.add(packOf(some, kind.marks))));
+            .forEach(some -> packs.add(packOf(some, kind.marks, format))));
     return packs;
   }
 
-  private Change.PutVertex packOf(List<VertexId> vertices, PropertyMap marks) {
-    List<Long> digests = vertices.stream().map(vertex -> Ending.digestOf(vertex, catalog)).toList();
+  private Change.PutVertex packOf(List<VertexId> vertices, PropertyMap marks, EndingFormat format) {
+    List<Long> digests = vertices.stream().map(format::digestOf).toList();
     return new Change.PutVertex(
-        Ending.beside(
-            vertices.getFirst(),
-            Records.PACKED_ENDINGS,
-            digests.getFirst() ^ VertexHash.mix(version)),
-        Ending.rowOf(List.of(new Ending(version, marks, digests))));
+        format.packOf(vertices.getFirst(), version),
+        format.rowOf(List.of(new Ending(version, marks, digests))));
   }
 }

@@ -29,8 +29,9 @@ public record NeedlessEndings(Transactor transactor, EntryTable.Reader today, lo
     // A restore brings another cluster's versions, which may be higher than any of this one's.
     List<Filter> candidates =
         List.of(
-            new Filter(Ending.VERSION, Comparison.LESS_OR_EQUAL, earliestVersion),
-            new Filter(Ending.VERSION, Comparison.GREATER, Math.max(version, earliestVersion)));
+            new Filter(EndingFormat.VERSION, Comparison.LESS_OR_EQUAL, earliestVersion),
+            new Filter(
+                EndingFormat.VERSION, Comparison.GREATER, Math.max(version, earliestVersion)));
     BatchSize batch = new BatchSize(Records.EXPIRY_BATCH);
     for (int label : LABELS) {
       for (Filter filter : candidates) {
@@ -38,7 +39,7 @@ public record NeedlessEndings(Transactor transactor, EntryTable.Reader today, lo
             today,
             label,
             List.of(filter),
-            records -> delete(FetchedRows.of(earliest, records, Ending.VERSION), batch));
+            records -> delete(FetchedRows.of(earliest, records, EndingFormat.VERSION), batch));
       }
     }
   }
@@ -62,7 +63,7 @@ public record NeedlessEndings(Transactor transactor, EntryTable.Reader today, lo
 
   private static void deleteUnchanged(
       Graph graph, List<VertexId> records, Map<VertexId, PropertyMap> needless) {
-    FetchedRows.of(graph::open, records, Ending.VERSION)
+    FetchedRows.of(graph::open, records, EndingFormat.VERSION)
         .forEach((record, row) -> {
           if (row.equals(needless.get(record))) {
             graph.writes().deleteVertex(record);

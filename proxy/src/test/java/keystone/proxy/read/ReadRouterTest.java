@@ -448,7 +448,8 @@ class ReadRouterTest {
               List.of(),
               List.of(),
               OwnerRecord.NONE,
-              Level.NEWEST);
+              Level.NEWEST,
+              0);
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));

@@ -1,16 +1,31 @@
 package keystone.sim.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import keystone.blob.MemoryBlobStore;
 import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PointChoice;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteWriter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.model.value.ElementIds;
 import keystone.node.replica.HistorySettings;
 import keystone.proxy.records.NeedlessEndings;
+import keystone.query.graph.Read;
 import keystone.store.history.HistoryLayout;
+import keystone.store.history.Replay;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -74,6 +89,70 @@ final class RepeatedRestoresTest {
     estate.runFor(LIFE.dividedBy(2));
 
     assertThat(hasLastLabels(second)).isFalse();
+  }
+
+  /** A restore in place may keep them past the deadline, so they must tell nothing by then. */
+  @Test
+  void theBucketDoesNotTellWhoseLastLabelsItHolds() {
+    first.run("CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY");
+    first.run("CREATE (:File:Sealed {n: 1})");
+    first.run("CALL keystone.checkpoint('before')");
+    Site copy = new Site(estate, 2, new MemoryBlobStore(Runnable::run), HISTORY);
+    copy.restoreByCopy(bucket, latestOf(first));
+    copy.run("CALL keystone.checkpoint('before')");
+    VertexId file = VertexId.of(first.catalog().labels().token("File"), 1);
+    byte[] digest = bytesOf(ElementIds.hashedId(file, first.catalog().idSecret()));
+
+    List<Long> halves = new ArrayList<>(halvesOf(file));
+    for (Site site : List.of(first, copy)) {
+      site.run("MATCH (f:File) DELETE f");
+      Rows records = lastLabelsOf(site);
+      halves.addAll(halvesOf(records.vertices().get(0)));
+      PropertyMap row = records.wholeRows().getFirst();
+      ByteWriter stored = new ByteWriter();
+      row.write(stored);
+      assertThat(contains(stored.toArray(), digest)).isFalse();
+    }
+
+    assertThat(halves).doesNotHaveDuplicates();
+    first.run("CALL keystone.checkpoint('after')");
+    byte[] secret = bytesOf(first.command(session -> session.call(own -> own.image().secret())));
+    assertThat(bucket.list("").join())
+        .isNotEmpty()
+        .noneMatch(object ->
+            contains(
+                bucket.get(object.name(), 0, (int) object.sizeBytes(), Replay.PATIENT).join(),
+                secret));
+  }
+
+  private static Rows lastLabelsOf(Site site) {
+    ReadSpec scan =
+        new ReadSpec.Scan(
+            Catalog.FIRST_INTERNAL_LABEL + 2,
+            List.of(),
+            Limit.NONE,
+            new Projection(true, false, new int[0], true, false));
+    return site.command(session ->
+        session.call(own ->
+            own.read(reader -> {
+              try (Read read = reader.open(scan, ReadInput.NONE)) {
+                return read.next();
+              }
+            })));
+  }
+
+  private static List<Long> halvesOf(VertexId vertex) {
+    return List.of(vertex.hash() >>> Integer.SIZE, Integer.toUnsignedLong((int) vertex.hash()));
+  }
+
+  private static byte[] bytesOf(long number) {
+    ByteWriter out = new ByteWriter();
+    out.writeLong(number);
+    return out.toArray();
+  }
+
+  private static boolean contains(byte[] whole, byte[] part) {
+    return new String(whole, ISO_8859_1).contains(new String(part, ISO_8859_1));
   }
 
   private Site replace(Site earlier, long seed) {

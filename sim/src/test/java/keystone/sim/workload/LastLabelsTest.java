@@ -14,6 +14,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.proxy.system.Administration;
 import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.query.graph.Read;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,12 +101,16 @@ final class LastLabelsTest {
   }
 
   @Test
-  void aRecordIsInItsVertexsPartitionHoweverManyThereAre() {
-    List<Long> places = placesOf(db.cluster.catalog().labels().token("File"));
+  void aRecordIsInItsVertexsPartition() {
+    SecuredCluster odd = new SecuredCluster(new CalmCluster(7, SecuredCluster.SETTINGS));
+    odd.root("UNWIND range(1, 300) AS n CREATE (:File:Open)", "CALL keystone.checkpoint('all')");
+    List<Integer> partitions = partitionsOf(odd, odd.cluster.catalog().labels().token("File"));
 
-    db.root("MATCH (f:File) DELETE f");
+    odd.root("MATCH (f:File) DELETE f");
 
-    assertThat(placesOf(Catalog.FIRST_INTERNAL_LABEL + 2)).hasSize(5).hasSameElementsAs(places);
+    assertThat(partitionsOf(odd, Catalog.FIRST_INTERNAL_LABEL + 2))
+        .hasSize(300)
+        .isEqualTo(partitions);
   }
 
   @Test
@@ -184,6 +189,28 @@ final class LastLabelsTest {
         .isEqualTo("[2]");
   }
 
+  @Test
+  void aKeyMayHaveEndedBothBeforeAndAfterAnUpgrade() {
+    SecuredCluster old = new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+    String create = "UNWIND range(1, 3) AS n CREATE (:File {n: n})";
+    old.root(
+        "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",
+        create,
+        "CALL keystone.checkpoint('old')",
+        FIRST + "SET f:Sealed",
+        "MATCH (f:File) DELETE f",
+        create);
+    old.user("ana", "GRANT MATCH {*} ON GRAPH *", "DENY TRAVERSE ON GRAPH * NODES Sealed");
+    old.cluster.finalizeUpgrade();
+    old.cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    old.root("MATCH (f:File {n: 2}) SET f:Sealed", "MATCH (f:File) DELETE f");
+
+    assertThat(verticesOf(old, Catalog.FIRST_INTERNAL_LABEL + 2)).hasSize(6);
+    assertThat(old.with(Map.of("asOf", "old"), "ana", "MATCH (f:File) RETURN f.n"))
+        .isEqualTo("[3]");
+  }
+
   /** So a consumer that skips what concerns a vertex that it lacks ends with the right copy. */
   @Test
   void theFeedDeletesWhatACopyOfACheckpointLacksAndItsNewEdges() {
@@ -215,16 +242,16 @@ final class LastLabelsTest {
   }
 
   private int records() {
-    return placesOf(Catalog.FIRST_INTERNAL_LABEL + 2).size()
-        + placesOf(Catalog.FIRST_INTERNAL_LABEL + 3).size();
+    return verticesOf(db, Catalog.FIRST_INTERNAL_LABEL + 2).size()
+        + verticesOf(db, Catalog.FIRST_INTERNAL_LABEL + 3).size();
   }
 
-  /** The half of each hash that decides its partition. */
-  private List<Long> placesOf(int label) {
-    return verticesOf(label).stream().map(vertex -> vertex.hash() >>> Integer.SIZE).toList();
+  private static List<Integer> partitionsOf(SecuredCluster db, int label) {
+    int count = db.cluster.administer(Administration::partitionCount);
+    return verticesOf(db, label).stream().map(vertex -> vertex.partition(count)).sorted().toList();
   }
 
-  private List<VertexId> verticesOf(int label) {
+  private static List<VertexId> verticesOf(SecuredCluster db, int label) {
     ReadSpec scan = new ReadSpec.Scan(label, List.of(), Limit.NONE, Projection.VERTICES);
     return db.cluster.administer(own ->
         own.read(reader -> {

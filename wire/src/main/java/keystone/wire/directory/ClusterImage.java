@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param knownProxies the live ones, and enough of those that are gone to show that there were any
  * @param expiredSessions those whose pending transactions are still being cleaned up
  * @param level the active format level (V2), or 0 before the cluster is founded
+ * @param secret random, and never written to the bucket, so no restored cluster has it (K13). It is
+ *     0 until a leader has logged it, at the third level
  */
 public record ClusterImage(
     long version,
@@ -29,11 +31,12 @@ public record ClusterImage(
     List<KnownProxy> knownProxies,
     List<Long> expiredSessions,
     OwnerRecord ownerRecord,
-    int level) {
+    int level,
+    long secret) {
 
   public static final ClusterImage EMPTY =
       new ClusterImage(
-          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), OwnerRecord.NONE, 0);
+          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), OwnerRecord.NONE, 0, 0);
 
   /** Whether what a level brought is in force at this version. */
   public boolean has(Level gate) {
@@ -159,7 +162,8 @@ public record ClusterImage(
         withProxies ? knownProxies : null,
         expiredSessions,
         ownerRecord,
-        level);
+        level,
+        secret);
   }
 
   public ClusterImage withCatalog(Catalog other) {
@@ -172,7 +176,8 @@ public record ClusterImage(
         knownProxies,
         expiredSessions,
         ownerRecord,
-        level);
+        level,
+        secret);
   }
 
   /** Applies a delta, or returns this same image if the delta is no newer or leaves a gap. */
@@ -191,6 +196,7 @@ public record ClusterImage(
         Objects.requireNonNullElse(delta.proxies(), knownProxies),
         delta.expiredSessions(),
         delta.ownerRecord(),
-        delta.level());
+        delta.level(),
+        delta.secret());
   }
 }

@@ -25,7 +25,8 @@ public record ImageDelta(
     @Nullable List<KnownProxy> proxies,
     List<Long> expiredSessions,
     OwnerRecord ownerRecord,
-    int level) {
+    int level,
+    long secret) {
   /**
    * The directory's snapshots hold a delta, and share this version with it. 2 added the owner
    * record, and each node's slowness. 3 holds a catalog of format 3. 4 added levels and
@@ -68,18 +69,25 @@ public record ImageDelta(
     List<NodeInfo> nodes = in.readList(from -> NodeInfo.read(from, format));
     List<Placement> placements = in.readList(Placement::read);
     CatalogSent sent = in.readEnum(CatalogSent.values());
+    Catalog catalog = sent == CatalogSent.NONE ? null : Catalog.read(in);
+    List<KnownProxy> proxies =
+        in.readOptional(from -> from.readList(one -> KnownProxy.read(one, format)));
+    List<Long> expiredSessions = in.readList(ByteReader::readVarLong);
+    OwnerRecord ownerRecord = format == 1 ? OwnerRecord.NONE : OwnerRecord.read(in);
+    int level = format < 4 ? Level.FIRST.number() : in.readByte();
     return new ImageDelta(
         baseVersion,
         version,
         clusterId,
         nodes,
         placements,
-        sent == CatalogSent.NONE ? null : Catalog.read(in),
+        catalog,
         sent == CatalogSent.WITHOUT_NAMES,
-        in.readOptional(from -> from.readList(one -> KnownProxy.read(one, format))),
-        in.readList(ByteReader::readVarLong),
-        format == 1 ? OwnerRecord.NONE : OwnerRecord.read(in),
-        format < 4 ? Level.FIRST.number() : in.readByte());
+        proxies,
+        expiredSessions,
+        ownerRecord,
+        level,
+        Level.THIRD.isIn(level) ? in.readLong() : 0);
   }
 
   public void write(ByteWriter out) {
@@ -98,5 +106,8 @@ public record ImageDelta(
     out.writeList(expiredSessions, (session, to) -> to.writeVarLong(session));
     ownerRecord.write(out);
     out.writeByte(level);
+    if (Level.THIRD.isIn(level)) {
+      out.writeLong(secret);
+    }
   }
 }
