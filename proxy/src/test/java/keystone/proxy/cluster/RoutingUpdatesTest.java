@@ -93,7 +93,8 @@ class RoutingUpdatesTest {
                 null,
                 List.of(),
                 OwnerRecord.NONE,
-                Level.NEWEST));
+                Level.NEWEST,
+                0));
   }
 
   private NodeInfo node(int id, int incarnation, boolean alive) {
