@@ -1,6 +1,7 @@
 package keystone.sim.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -136,7 +137,7 @@ final class RepeatedRestoresTest {
         session.call(own ->
             own.read(reader -> {
               try (Read read = reader.open(scan, ReadInput.NONE)) {
-                return read.next();
+                return requireNonNull(read.next());
               }
             })));
   }

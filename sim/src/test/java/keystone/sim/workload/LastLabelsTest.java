@@ -221,11 +221,12 @@ final class LastLabelsTest {
         FIRST + "MATCH (g:File {n: 2}) CREATE (g)-[:CITES]->(f)",
         FIRST + "SET f:Sealed");
     String cursor = db.with(Map.of("asOf", "copy"), "ana", "CALL db.cdc.current()");
-    String events = "CALL db.cdc.query('%s') YIELD event RETURN event.eventType + event.operation";
+    String events =
+        "CALL db.cdc.query('%s') YIELD event RETURN event.eventType + event.operation"
+            .formatted(cursor.replaceAll("[\\[\\]]", ""));
 
     assertThat(shownAt("copy")).isEqualTo("[2][3][4][5]");
-    assertThat(db.as("ana", events.formatted(cursor.replaceAll("[\\[\\]]", ""))))
-        .isEqualTo("[rc][rd][nd]");
+    assertThat(db.as("ana", events)).isEqualTo("[rc][rd][nd]");
   }
 
   private String shownAt(String checkpoint) {
