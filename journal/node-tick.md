@@ -25,6 +25,7 @@ is a deadline like any other.
 
 Since the function is pure, both simulators call it for every sleeping partition on every tick, and throw if one is due before its alarm. That
 catches a missing wake-up. It cannot catch a function that omits a kind of work: only the tests of that work do.
+The broken variants Z1 to Z8 are all caught, six of them by this check.
 
 | Chore | Due while | Also woken by |
 |---|---|---|
@@ -87,7 +88,8 @@ is `Partition.bookkeepingBytes`, which a running total would remove.
 `WorkByShapeTest` runs eight simulated nodes with the same small graph, idle and under a fixed load with flushes and new catalogs. It counts packets, bytes,
 entries, syncs, looks at partitions and allocated bytes, and allows 1.5 times as much for 16 times the partitions or 42 endpoints. Allocation stands
 in for the walks that nothing counts. While it was written, it showed the old review of the newest objects (1.7 times the allocation) and the old
-lists of them (3.8 times the directory's bytes). It cannot see a walk that allocates nothing.
+lists of them (3.8 times the directory's bytes). It cannot see a walk that allocates nothing, and misses a cheap one: when a merge brought
+back a walk of all copies at each new manifest, a node allocated 1.4 times as much, and the test passed.
 
 - The model of Raft took a snapshot every 200 entries, which made the directory seem to allocate four times as much. The test turns that off.
 - The three nodes that renew the lease must do so at every endpoint. With four nodes, that doubled the idle totals. So it takes the median node.
