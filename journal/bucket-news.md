@@ -86,3 +86,6 @@ The floor is one object's name for each upload and copy on the way up, and nothi
 
 `ProofTrafficTest` counts bytes, requests and entries, and failed before. `BucketNewsTest` compares the leader's lists with a walk of all manifests, under loss and
 restarts. It catches the broken variants B12a to B12f. The whole-cluster simulator has one endpoint, so only these tests ask in turn. Nothing was run on many machines.
+
+One `verify --planned --upgrade-to` from 0.3.1, with real processes and one endpoint, rolled every process forward and most of the way back, and flushed throughout. A time limit
+ended it before it finalized. Its only violations were five requests that met proxies as that limit shut them down.

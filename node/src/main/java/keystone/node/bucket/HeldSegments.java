@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
@@ -24,7 +25,7 @@ final class HeldSegments {
           comparingLong(Held::writtenMillis).thenComparingLong(Held::version));
 
   private final Map<Integer, Set<Held>> byPartition = new HashMap<>();
-  private final Map<Integer, List<TreeSet<Held>>> ranksByEndpoint = new HashMap<>();
+  private final Map<Integer, List<NavigableSet<Held>>> ranksByEndpoint = new HashMap<>();
 
   /** Replaces one partition's, and tells of each endpoint where that makes a difference. */
   void set(int partition, List<Held> segments, IntConsumer changed) {
@@ -46,16 +47,19 @@ final class HeldSegments {
   }
 
   List<Held> newestAt(int endpoint) {
-    return ranksAt(endpoint).stream().filter(rank -> !rank.isEmpty()).map(TreeSet::last).toList();
+    return ranksAt(endpoint).stream()
+        .filter(rank -> !rank.isEmpty())
+        .map(NavigableSet::last)
+        .toList();
   }
 
-  private List<TreeSet<Held>> ranksAt(int endpoint) {
+  private List<NavigableSet<Held>> ranksAt(int endpoint) {
     return ranksByEndpoint.computeIfAbsent(
         endpoint,
         _ ->
             ORDERS.stream()
                 .map(order -> order.thenComparing(Held::name).thenComparingInt(Held::partition))
-                .map(order -> new TreeSet<>(order))
+                .<NavigableSet<Held>>map(TreeSet::new)
                 .toList());
   }
 }
