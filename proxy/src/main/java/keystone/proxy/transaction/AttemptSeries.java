@@ -60,8 +60,8 @@ final class AttemptSeries {
   private final GraphServices graph;
   private final @Nullable String checkpoint;
   private AttemptMode mode = AttemptMode.READ_ONLY;
-  private Phase phase = Phase.IDLE;
-  private Stake stake = Stake.NONE;
+  private Phase phase = Phase.Idle.INSTANCE;
+  private Stake stake = Stake.None.INSTANCE;
   private long version;
   private boolean hasCommand;
 
@@ -334,7 +334,7 @@ final class AttemptSeries {
   }
 
   void close() {
-    leaveFor(Phase.CLOSED);
+    leaveFor(Phase.Closed.INSTANCE);
     stake.close();
     meter.close();
     services.watchdog().forget(lifeline);

@@ -25,19 +25,18 @@ import keystone.proxy.retry.RetryPolicy;
  * </pre>
  */
 sealed interface Phase {
-  Phase IDLE = new Idle();
-  Phase CLOSED = new Closed();
-
   /** Lets go of what it holds. It never blocks, but other fibers may run inside it. */
   default void letGo() {}
 
   /** The phase that follows {@link #letGo}. */
   default Phase released() {
-    return IDLE;
+    return Idle.INSTANCE;
   }
 
   /** It has no version, and has asked for none. */
-  record Idle() implements Phase {}
+  record Idle() implements Phase {
+    static final Idle INSTANCE = new Idle();
+  }
 
   /** The same, with the policy that knows why its attempts have failed. */
   record Retrying(RetryPolicy retries) implements Phase {}
@@ -66,7 +65,7 @@ sealed interface Phase {
 
     /** The phase that follows if only the attempt is released. */
     default Phase withoutAttempt() {
-      return IDLE;
+      return Idle.INSTANCE;
     }
   }
 
@@ -94,6 +93,8 @@ sealed interface Phase {
   record Released(Attempt attempt) implements Begun {}
 
   record Closed() implements Phase {
+    static final Closed INSTANCE = new Closed();
+
     @Override
     public Phase released() {
       return this;

@@ -5,8 +5,6 @@ import keystone.proxy.locks.LockEscalation;
 
 /** What a transaction holds against its rivals, through all of its attempts. */
 sealed interface Stake {
-  Stake NONE = new None();
-
   default void beginStatement() {}
 
   /** Comes before any wait for the client. */
@@ -26,7 +24,9 @@ sealed interface Stake {
   default void close() {}
 
   /** Until it first prepares, commits or loses a conflict. A read never pays for more. */
-  record None() implements Stake {}
+  record None() implements Stake {
+    static final None INSTANCE = new None();
+  }
 
   record Held(LockEscalation locks, Overtaking overtaking) implements Stake {
     @Override
