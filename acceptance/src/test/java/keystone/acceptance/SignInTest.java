@@ -203,8 +203,8 @@ class SignInTest {
                     .withoutHostnameVerification())
             .build();
     AuthToken root = AuthTokens.basic("root", PASSWORD);
-    try (var _ = ProxyServer.start(settings);
-        Driver encrypted = GraphDatabase.driver("bolt://" + address, root, trusting);
+    ProxyServer second = ProxyServer.start(settings);
+    try (Driver encrypted = GraphDatabase.driver("bolt://" + address, root, trusting);
         Driver plain = GraphDatabase.driver("bolt://" + address, root)) {
       assertThat(encrypted.executableQuery("MATCH (s:Secret) RETURN s").execute().records())
           .hasSize(1);
@@ -213,6 +213,10 @@ class SignInTest {
               Keystone.run("query", "--address", address, "--trust", authority, "RETURN 1").err())
           .as("a certificate that names no host")
           .contains("secured connection");
+    } finally {
+      // A proxy that goes without a word makes the other tests' SHOW TRANSACTIONS fail for a while.
+      second.handOver();
+      second.close();
     }
   }
 
