@@ -58,7 +58,7 @@ Each setting had two turns of 20 s, whose first 5 s are left out. All but the fi
    | Leader's loop | 0.59 cores | `SlowNodes.duties` 30%, `NodeStandings.zonesOut` 7%, the newest objects 7%, encoding routing for each proxy 3%, `ClusterClock.check` 2%. It stood still for over 5 ms twelve times a second, for 20 ms on average |
    | Balancer | 0.22 | Every plan counts all partitions and builds `PeerGraph` again, and takes 110 ms. It proposed 280 `Retarget`s a second, and 155 with `churn`'s moves off |
    | Node's core loop | 0.28 | The tick 20%: `NewestObjects.review` 6%, `Jobs.tick` 6%, `Primaries.tick` 2%. `review` again for barriers, 3%. A tick took 8 ms at the median and 47 at p99, and its stalls were 8 to 10% of slow traversals' time |
-   | Proxy's loops | 0.67 | `HealthMonitor.review` 15%, which finds a median over all peers for each peer. `Routing.at` 6%, which walks all partitions at each change |
+   | Proxy's loops | 0.67 | `HealthMonitor.review` 15%, which finds a median over all peers at each review. `Routing.at` 6%, which walks all partitions at each change |
 
 With everything off, the p99 was still 1.5 to 2.1 times the floor, and 55% of slow traversals' time was trips. That is the gap which [the wide shape](wide-with-faults.md) has too.
 
@@ -73,3 +73,11 @@ An index over 625 million accounts took 124 s at half the rate. At the full rate
 | Lists of newest objects in every heartbeat and update | Send what has changed |
 | A proof for each partition's index job | One proof for a node's batch of jobs |
 | Ticks and routing that walk all partitions | Work on the partitions that have changed |
+
+## The same shape with the cures
+
+The cures were measured on one machine and in the simulator, which have neither the late peers nor the tunnels that filled the leader.
+
+1. Is the leader's loop now out of the way at 19,200 a second, and what gives out next?
+2. Does an index over 625 million accounts end within 120 s?
+3. Do the product's own stage timers explain the run, with no patch?
