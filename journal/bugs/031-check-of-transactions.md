@@ -36,6 +36,19 @@ The first five ran before the fixes above.
 While the first call under a key is still taking a checkpoint, an overlapping repeat can fail with `ArgumentError` or `ExecutionFailed` instead of
 `AlreadyApplied`. Only one of the six calls succeeded. The probe's own query of the checkpoint's state was wrong, so the state at each answer was not checked.
 
+`OverlappingCheckpointTest` now shows the `ArgumentError`, and is expected to fail. A take acts at once, and its key is used only at the commit, after the checkpoint is
+ready. In between, a repeat finds the name taken and the key free.
+
+| Option | Judgement |
+|---|---|
+| Replay once, as a drop does | The key is still free at the replay |
+| Wait until the checkpoint is ready, and then replay | It races with the first call's commit, so the wrong error would only be rarer |
+| Answer `AlreadyApplied` whenever the name is taken | Wrong if another call took it, or if the first never commits |
+| Record the key with the checkpoint, and let a repeat wait for the first's outcome | Probably right. It changes a stored format, and was not built |
+
+None was run. The `ExecutionFailed` was not reproduced. The test first held the checkpoint back with an open reader, but the take had then not ended a simulated minute after
+the reader's commit. That was not traced.
+
 ## Tests that the authors changed
 
 Each diff was read, but for that of `MergeStepsTest` and of `LimitedUserTest`. None needed restoring. Two prove less than they once wished for, and rightly: the first
