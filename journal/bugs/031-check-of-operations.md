@@ -13,7 +13,10 @@ A model that wrote none of them read their diffs, and ran them on real processes
 | `admin erase` told the operator of an unfinished restore to use a new cluster | Running the restore again worked | The message says that |
 
 For the first, holding the source's history while the cluster is closed would have put erasure off without end, and done nothing for a restore by copy. Opening at the
-start of every run would have served a graph of the wrong time to someone who had stopped the command for that very reason. A restore `--from` a backup that has since been deleted still leaves the cluster closed.
+start of every run would have served a graph of the wrong time to someone who had stopped the command for that very reason.
+
+A restore `--from` a backup that had since been deleted left the cluster closed too, and now gets the same treatment. So the command reaches the cluster before it
+reads the backup's description, and a wrong path beside a stopped cluster is told of the cluster first. `RestoreTest.orThoughItsBackupIsGone` failed before. It ran only in simulation.
 
 ## Runs
 

@@ -75,17 +75,22 @@ record EarlierRun(ClusterSession session, BlobStore blobs, long source, Progress
   }
 
   /**
-   * Opens a closed cluster that has its graph, for a run that finds no source. The source's history
-   * may have ended, and the cluster would otherwise stay closed for good (A15).
+   * Opens a closed cluster that has its graph, and returns the failure for a run that finds no
+   * source. That may be gone for good, and the cluster would otherwise stay closed (A15).
    */
-  static boolean openIfLoaded(ClusterSession session, BlobStore blobs, Progress progress) {
+  static RuntimeException openIfLoaded(
+      ClusterSession session, BlobStore blobs, Progress progress, RuntimeException noSource) {
     boolean isLoaded =
         RestoreFence.standsIn(session.call(Administration::catalog))
             && new EarlierRun(session, blobs, 0, progress).hasAttached();
-    if (isLoaded) {
-      Adoption.open(session);
+    if (!isLoaded) {
+      return noSource;
     }
-    return isLoaded;
+    Adoption.open(session);
+    return new BulkException(
+        noSource.getMessage()
+            + "\nBut an earlier run had loaded a whole graph, and the cluster now serves that.",
+        noSource);
   }
 
   /** Waits for the run to end, and marks its attach if it had not. */

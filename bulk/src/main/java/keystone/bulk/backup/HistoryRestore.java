@@ -303,13 +303,7 @@ public final class HistoryRestore implements AutoCloseable {
     try {
       return find(own);
     } catch (BulkException | KeystoneException e) {
-      if (!EarlierRun.openIfLoaded(session, target, progress)) {
-        throw e;
-      }
-      throw new BulkException(
-          e.getMessage()
-              + "\nBut an earlier run had loaded a whole graph, and the cluster now serves that.",
-          e);
+      throw EarlierRun.openIfLoaded(session, target, progress, e);
     }
   }
 

@@ -41,6 +41,16 @@ public final class Restore {
     this.progress = progress;
   }
 
+  /** As the constructor, for a cluster that an earlier run may have left loaded and closed. */
+  public static Restore readFor(
+      ClusterSession session, BlobStore blobs, Path path, Progress progress) throws IOException {
+    try {
+      return new Restore(path, progress);
+    } catch (BulkException e) {
+      throw EarlierRun.openIfLoaded(session, blobs, progress, e);
+    }
+  }
+
   /** Reads every byte of the backup, and throws unless it is whole and holds a graph. */
   public BackupSummary check() {
     if (all.isEmpty()) {

@@ -122,8 +122,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
     BackupSummary backup;
     try (progress) {
-      Restore restore = new Restore(file, progress);
-      backup = checkOnly ? restore.check() : load(restore);
+      backup = checkOnly ? new Restore(file, progress).check() : load(file, progress);
     } catch (BulkException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
@@ -143,10 +142,11 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private BackupSummary load(Restore restore) {
+  private BackupSummary load(Path file, ConsoleProgress progress) throws IOException {
     try (BlobStore blobs = CommandBlobs.forUploading(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
-      return restore.into(session, blobs, Instant.now(), ignoreBackupTime);
+      return Restore.readFor(session, blobs, file, progress)
+          .into(session, blobs, Instant.now(), ignoreBackupTime);
     }
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -87,6 +89,21 @@ final class RestoreTest {
 
     assertThat(target.run(NAMES)).containsExactly("Ada");
     assertThat(failure).hasMessageContaining("the cluster now serves");
+  }
+
+  @Test
+  void orThoughItsBackupIsGone(@TempDir Path folder) throws IOException {
+    Path backups = folder.resolve("backups");
+    source.backUp(backups);
+    BlobStore fatal = fatalAt("history/restores/.*/[1-9][0-9]*");
+    assertThatThrownBy(() -> target.restoreFrom(backups, fatal)).hasMessage("killed");
+    Files.move(backups, folder.resolve("elsewhere"));
+    assertThatThrownBy(() -> target.run(NAMES)).hasMessageContaining("restore has not finished");
+
+    Throwable failure = catchThrowable(() -> target.restoreFrom(backups, bucket));
+
+    assertThat(target.run(NAMES)).containsExactly("Ada");
+    assertThat(failure).hasMessageContainingAll("no finished backup", "the cluster now serves");
   }
 
   @Test

@@ -25,6 +25,7 @@ import keystone.bulk.backup.BucketBackup;
 import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PinnedGraph;
 import keystone.bulk.backup.PointChoice;
+import keystone.bulk.backup.Restore;
 import keystone.bulk.cluster.BucketTakeover;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.export.Exporter;
@@ -183,6 +184,12 @@ final class Site {
 
   void backUp(Path folder) {
     withFiles(session -> Backup.run(session, bucket, folder, 1, now(session), Progress.SILENT));
+  }
+
+  void restoreFrom(Path folder, BlobStore view) {
+    withFiles(session ->
+        Restore.readFor(session, view, folder, Progress.SILENT)
+            .into(session, view, now(session), false));
   }
 
   void export(Path folder) {
