@@ -24,6 +24,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.runtime.Fiber;
@@ -275,8 +276,11 @@ public final class TestStore {
       await(task.loaded().thenApply(_ -> true));
     }
     ByteWriter out = new ByteWriter();
+    out.setLevel(Level.NEWEST);
     reply.write(out);
     largestReplyBytes = Math.max(largestReplyBytes, out.size());
-    return ReadReply.read(new ByteReader(out.array(), 0, out.size()));
+    ByteReader in = new ByteReader(out.array(), 0, out.size());
+    in.setLevel(Level.NEWEST);
+    return ReadReply.read(in);
   }
 }
