@@ -1,5 +1,6 @@
 package keystone.acceptance.deploy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,8 +17,8 @@ import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -31,13 +32,22 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 
 /** Runs the commands that the chart renders, with MinIO over https as the bucket. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class InstalledChartTest {
   private static final String PASSWORD = "a password of $ome length";
+  private static final int LOG_LINES_SHOWN = 40;
 
-  private final List<Process> others = new ArrayList<>();
+  @RegisterExtension
+  final TestExecutionExceptionHandler explainer =
+      (_, failure) -> {
+        throw explained(failure);
+      };
+
+  private final Map<Path, Process> othersByLog = new LinkedHashMap<>();
   private final Scratch scratch;
   private final LocalPods pods;
 
@@ -47,7 +57,15 @@ final class InstalledChartTest {
   }
 
   @BeforeAll
-  void install() throws Exception {
+  void install() throws Throwable {
+    try {
+      startEverything();
+    } catch (AssertionError failure) {
+      throw explained(failure);
+    }
+  }
+
+  private void startEverything() throws Exception {
     String proxies = "graph" + Chart.DOMAIN + ",*.graph-proxy" + Chart.DOMAIN + ",localhost";
     Keystone.run("certificates", "--out", pods.secret("tls"), "--proxy-hosts", proxies).succeeded();
     Keystone.run("certificates", "--out", pods.secret("scrapers")).succeeded();
@@ -68,7 +86,7 @@ final class InstalledChartTest {
     pods.alias(pod("graph-proxy-0").address(), "graph" + Chart.DOMAIN);
     Pod job = pod("graph-first-user");
     boolean succeeded = job.process().waitFor(5, MINUTES) && job.process().exitValue() == 0;
-    assertThat(succeeded).as(Files.readString(job.log())).isTrue();
+    assertThat(succeeded).as("whether the first user was made").isTrue();
     pods.byName.values().remove(job);
     for (Pod pod : pods.byName.values()) {
       awaitProbes(pod);
@@ -79,7 +97,7 @@ final class InstalledChartTest {
   @AfterAll
   void uninstall() {
     pods.close();
-    others.forEach(process -> process.destroyForcibly().onExit().join());
+    othersByLog.values().forEach(process -> process.destroyForcibly().onExit().join());
     scratch.close();
   }
 
@@ -185,12 +203,41 @@ final class InstalledChartTest {
   }
 
   private void start(ProcessBuilder program) throws IOException {
-    others.add(
+    Path log = scratch.path().resolve(Path.of(program.command().getFirst()).getFileName() + ".log");
+    othersByLog.put(
+        log,
         program
             .directory(scratch.path().toFile())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectOutput(log.toFile())
             .start());
+  }
+
+  /** The logs are deleted with the folder, and nothing here restarts a process that has exited. */
+  private Throwable explained(Throwable failure) throws IOException {
+    StringBuilder report = new StringBuilder("The processes at the failure:");
+    for (Pod pod : pods.byName.values()) {
+      report.append(describe(pod.process(), pod.log()));
+      if (pod.container().getReadinessProbe() != null) {
+        Keystone.Outcome ready = scrape(pod, "/ready", "-m10");
+        report.append("\n/ready: ").append(ready.out()).append(ready.err());
+      }
+    }
+    for (Map.Entry<Path, Process> other : othersByLog.entrySet()) {
+      report.append(describe(other.getValue(), other.getKey()));
+    }
+    failure.addSuppressed(new AssertionError(report));
+    return failure;
+  }
+
+  private static String describe(Process process, Path log) throws IOException {
+    List<String> lines = Files.readAllLines(log, ISO_8859_1);
+    return "\n== %s, whose process %s\n%s"
+        .formatted(
+            log.getFileName(),
+            process.isAlive() ? "runs" : "exited with " + process.exitValue(),
+            String.join(
+                "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size())));
   }
 
   private Pod pod(String name) {
@@ -221,20 +268,24 @@ final class InstalledChartTest {
   }
 
   private String metrics(Pod pod) {
+    return scrape(pod, "/metrics", "--fail").succeeded().out();
+  }
+
+  /** With a certificate, without which a probe's answer gives no reason. */
+  private Keystone.Outcome scrape(Pod pod, String path, String option) {
     Path keys = pods.secret("scrapers");
     return Keystone.runProgram(
-            Chart.program("curl"),
-            "",
-            "-fksS",
-            "--noproxy",
-            "*",
-            "--cert",
-            keys.resolve("certificate.pem"),
-            "--key",
-            keys.resolve("key.pem"),
-            "https://" + pod.address() + ":7800/metrics")
-        .succeeded()
-        .out();
+        Chart.program("curl"),
+        "",
+        "-ksS",
+        option,
+        "--noproxy",
+        "*",
+        "--cert",
+        keys.resolve("certificate.pem"),
+        "--key",
+        keys.resolve("key.pem"),
+        "https://" + pod.address() + ":7800" + path);
   }
 
   private String query(String statement) throws InterruptedException {
