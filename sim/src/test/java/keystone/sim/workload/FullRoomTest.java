@@ -64,12 +64,26 @@ class FullRoomTest {
     assertThat(committed).isEqualTo(27 * WRITES_PER_SECOND);
   }
 
+  /** A flush may end as the outage begins. Reads of it may then fail until the bucket is back. */
   @Test
   void aNodeThatRestartsWithSwappedWritesGetsNoneRefused() {
+    assertARestartInAnOutageRefusesNothing(Duration.ZERO);
+
+    calm.cluster.setBlobErrorRate(0);
+    assertAllCommittedAreThere();
+  }
+
+  @Test
+  void andAllIsReadInTheOutageIfEveryCopyHadLoadedTheFlushes() {
+    assertARestartInAnOutageRefusesNothing(Duration.ofSeconds(10));
+
+    assertAllCommittedAreThere();
+  }
+
+  private void assertARestartInAnOutageRefusesNothing(Duration idleBeforeOutage) {
     calm = new CalmCluster(seed, 64, SMALL.withSwap(64 << 20));
     offerFor(1);
-    // A flush that ended as the outage began would be in the memory of only one node.
-    calm.simulation.runFor(Duration.ofSeconds(10));
+    calm.simulation.runFor(idleBeforeOutage);
     calm.cluster.setBlobErrorRate(1);
     offerFor(20);
 
@@ -78,8 +92,8 @@ class FullRoomTest {
     offerFor(1);
     node.start();
     offerFor(4);
+    calm.simulation.runFor(Duration.ofSeconds(2));
 
-    assertAllCommittedAreThere();
     assertThat(committed).isEqualTo(26 * WRITES_PER_SECOND);
   }
 
