@@ -178,10 +178,11 @@ final class CatalogTable {
     // First, or the edit would spare the backup's constraints their check (U11).
     lastInheritedId = Math.max(lastInheritedId, lastId);
     edit(editor -> {
-      editor.adopt(session, backup);
+      // Before the backup's locks come, since they keep fences out.
       if (has(Level.THIRD) && !RestoreFence.standsIn(catalog)) {
         editor.close(RestoreFence.FENCE);
       }
+      editor.adopt(session, backup);
     });
     lastIndexId = lastId;
     lastInheritedId = lastId;
