@@ -23,6 +23,17 @@ partition's folders back after the others have opened.
 Another was written by 271d43c0, and killed after 1,200 commits. It opened with all 1,700 vertices, also with one node emptied. The other three rows,
 and 0.1.0, were not run on real processes.
 
+## A stopped node's report let one folder win
+
+P7j1's test began to fail while the leader's loop and the node's tick were reworked, and we suspected those. The placements showed an older race. Three nodes run
+on empty folders and are stopped, and one starts with its own, which lacks a file. Until the other two are declared dead, their reports of "no copy" stand. So every
+member had reported, and the one doubtful folder won, without confirmed writes. We did not bisect for the commit that changed who wins this race.
+
+Now such reports count against a doubtful folder only once they are repeated after the newest process has reported. Nodes repeat them every three ticks, which is the cost.
+A fixed wait would have had to outlast the failure detector. The test is unchanged, and P7j1a breaks the rule. Not run on real processes.
+
+A node that still runs on an empty folder when a doubtful one returns counts as lost, as before. So does one whose last report is delayed past the other's whole start.
+
 ## What is left
 
 | Two inputs with the same bytes | Right answers | Test |

@@ -54,6 +54,10 @@ final class CopyReports {
     final long epoch;
     final Map<Integer, PartitionRequest.ReportCopy> byNode = new TreeMap<>();
     final Map<Integer, List<LogPosition>> runsByNode = new TreeMap<>();
+
+    /** The nodes that have reported since the newest process first did. */
+    final Set<Integer> stillThere = new TreeSet<>();
+
     long lastArrivalNanos;
     boolean allOld;
 
@@ -97,9 +101,14 @@ final class CopyReports {
       byPartition.put(report.partition(), reports);
     }
     reports.runsByNode.put(named.node(), runs);
-    if (reports.byNode.put(named.node(), report) == null) {
+    PartitionRequest.ReportCopy before = reports.byNode.put(named.node(), report);
+    if (before == null) {
       reports.lastArrivalNanos = loop.nowNanos();
     }
+    if (before == null || before.copy().incarnation() != report.copy().incarnation()) {
+      reports.stillThere.clear();
+    }
+    reports.stillThere.add(named.node());
   }
 
   /** The partitions that no folder can bring back (Q1). */
@@ -190,11 +199,13 @@ final class CopyReports {
     int kept = 0;
     int withCopy = 0;
     int whole = 0;
+    boolean mayBeReplaced = false;
     for (PartitionRequest.ReportCopy report : usable) {
       Folder folder = folderOf(report, placement, reports);
       kept += folder != Folder.OLD ? 1 : 0;
       withCopy += folder != Folder.OLD && report.hasCopy() ? 1 : 0;
       whole += folder == Folder.WHOLE && report.hasCopy() ? 1 : 0;
+      mayBeReplaced |= folder == Folder.OLD && !reports.stillThere.contains(report.copy().node());
     }
     reports.allOld = usable.size() == placement.inSync().size() && kept == 0;
     boolean waited = hasWaited(reports);
@@ -208,6 +219,11 @@ final class CopyReports {
       warn(
           placement,
           "stays down, since each of its nodes has an old, empty or damaged folder. If no better one can be found, run 'keystone admin rebuild'");
+      return false;
+    }
+    // A node that was stopped to be given its own folder counts as alive for a while. Its word that
+    // it has nothing must not let a doubtful folder win.
+    if (withCopy > 0 && whole == 0 && mayBeReplaced) {
       return false;
     }
     PartitionRequest.ReportCopy highest = Collections.max(usable, BY_LOG_END);
