@@ -25,6 +25,8 @@ product as it is now.
 | [early-reads](early-reads.md) | Reads that start before their version arrives |
 | [pins](pins.md) | How a long read keeps its version |
 | [transaction-core](transaction-core.md) | One owner for each policy of the proxy's transactions |
+| [transaction-phases](transaction-phases.md) | A transaction's phases as a sealed type, and rights that review themselves |
+| [batches](batches.md) | A design, not built, for running a period's statements as one |
 
 ## Replication and slow machines
 
@@ -51,6 +53,7 @@ product as it is now.
 | [slow-leader](slow-leader.md) | Replacing a slow or lossy leader, what an election and the directory cost, and getting a version in one round trip |
 | [wide-directory](wide-directory.md) | The leader's loop at 1,000 nodes and 200 proxies, thresholds that were counts, and why an election moved partitions |
 | [directory-cost](directory-cost.md) | Fewer hand-offs in Raft, fewer entries and cheaper syncs |
+| [leader-loop](leader-loop.md) | Taking the walks over all partitions off the leader's loop |
 
 ## Storage
 
@@ -74,6 +77,7 @@ product as it is now.
 | [blob-client](blob-client.md) | A small S3 client beside the AWS SDK |
 | [bucket-claim](bucket-claim.md) | Proving that a bucket belongs to the cluster |
 | [bucket-lease](bucket-lease.md) | One lease on the bucket, and what its checks cost |
+| [bucket-news](bucket-news.md) | Sending only the changes of the bucket's proofs |
 | [merges-in-steps](merges-in-steps.md) | Merges that take many jobs: a cursor in the manifest, runs of segments, and supernodes |
 | [deep-partitions](deep-partitions.md) | Index builds and moves beside large partitions |
 | [window-layout](window-layout.md) | Why the window stays a stack of segments, and windows that fit only in part |
@@ -81,6 +85,7 @@ product as it is now.
 | [locators](locators.md) | Lookups by value that ask two nodes |
 | [shared-builds](shared-builds.md) | Work that each proxy repeated, or one did alone |
 | [index-build-cost](index-build-cost.md) | Where an index build's time goes |
+| [overlapping-builds](overlapping-builds.md) | Index jobs that wait side by side |
 | [counts-and-keys](counts-and-keys.md) | Counts, small labels and ranges of keys without a scan |
 | [search-indexes](search-indexes.md) | Three kinds of index as one inverted file |
 
@@ -100,6 +105,7 @@ product as it is now.
 | [common-values](common-values.md) | Not fetching a property that is nearly always the same |
 | [labels](labels.md) | Several labels on a vertex |
 | [vertex-ids](vertex-ids.md) | Vertex ids that JavaScript holds exactly |
+| [edge-ids](edge-ids.md) | A design, not built, for finding an edge by its id |
 | [batches-and-tools](batches-and-tools.md) | `CALL { } IN TRANSACTIONS`, and what Neo4j's tools need |
 | [dynamic-labels](dynamic-labels.md) | Labels from a row, by planning the clause for each combination of names |
 | [connectors](connectors.md) | Spark's pages, the Parquet export, and APOC |
@@ -125,7 +131,9 @@ product as it is now.
 | [start-up](start-up.md) | Restarting eight JVMs on two cores |
 | [tls](tls.md) | The cost of TLS |
 | [request-path](request-path.md) | Where the proxy's CPU goes, and why it did not fall to a third |
+| [proxy-work](proxy-work.md) | A proxy's routing and health checks that follow changes |
 | [node-loops](node-loops.md) | What a storage node's loops cost, and a design for many cores |
+| [node-tick](node-tick.md) | A node's tick that looks only at partitions with work |
 | [packet-gaps](packet-gaps.md) | Why pacing did not engage on real machines, gaps between packets, and relayed writes |
 | [concurrency-limit](concurrency-limit.md) | A limit on running statements that follows the least wait |
 | [writes-without-room](writes-without-room.md) | Refusing a write when flushes are stalled, and why they do not spill to disk |
@@ -140,6 +148,7 @@ product as it is now.
 | [shared-import](shared-import.md) | One import from several machines |
 | [backup](backup.md) | Backing up objects instead of rows |
 | [monitoring](monitoring.md) | Metrics, logs and the status page |
+| [stage-timers](stage-timers.md) | Where each request's time goes |
 | [format-levels](format-levels.md) | Upgrades without stopping, how two levels are tested, and a zone's maintenance |
 | [skipping-a-level](skipping-a-level.md) | Opening a stopped cluster of a level that the build no longer runs beside |
 | [history](history.md) | Checkpoints and the archive |

@@ -81,3 +81,41 @@ The cures were measured on one machine and in the simulator, which have neither 
 1. Is the leader's loop now out of the way at 19,200 a second, and what gives out next?
 2. Does an index over 625 million accounts end within 120 s?
 3. Do the product's own stage timers explain the run, with no patch?
+
+A new cluster ran 15200b83 with the same plan and seed. It has the cures for [the leader](leader-loop.md), [the proofs](bucket-news.md), [the nodes](node-tick.md),
+[the proxies](proxy-work.md) and [index builds](overlapping-builds.md). It was held for 13 minutes, and cost 91 core-hours. No request was refused, and no answer was wrong in 2.7 million.
+
+**These hosts were quieter, so the latencies do not show the code's gain alone.** Storage machines lost 6 to 8% of their time, against 21%. The floor's p99 was 54 ms before loading,
+and 167 ms at the end, which we cannot explain. Each row is one run.
+
+| Servers | Offered | p50, p99 of traversals, ms | Writes' p99 | Index build, s | Moves a second | CPU a traversal, µs |
+|---|---|---|---|---|---|---|
+| 0.3.1 | 9,600 | 29, 150 | 277 | 124 | 67 | 5,670 |
+| With the cures | 9,600 | 19, 75 | 158 | 17 (8 builds, 21 at most) | 82 | 7,500 |
+| 0.3.1 | 19,200 | 57, 2,818 | 3,015 | Over 154 | 53 | 3,260 |
+| With the cures | 19,200 | 30, 154 | 254 | 17 (9 builds, 22 at most) | 83 | 3,620 |
+
+1. **The collapse did not come, but no rate held.** At 19,200 the p99s were 2.8 and 4.7 times the first floor, where 1.3 and 1.6 are allowed. The wait for a version was 7% of slow
+   traversals' time, where it had been 30%, and the commit 29% of slow writes', where it had been 49%. (The patch counted requests over 40 ms, and the product counts those over 50.)
+   The leader's loop took 0.46 cores, and the walks are gone from its profile. The leader was still replaced once, in the first two seconds at 19,200, for taking 138 ms.
+2. **Yes, in 17 s.** `churn` builds without a break, so seven times quicker builds and half again as many moves are also more background work. The CPU for a traversal *rose*, by
+   11% at the full rate and 32% at half, and the nodes took 1.6 GB a second from the bucket.
+3. Yes. This is what `bench machines sum` printed for 19,200 a second:
+
+   | Slow traversals | % of their time | Slow writes | % |
+   |---|---|---|---|
+   | Trips | 40 | The commit | 29 |
+   | A node's stalls | 19 | The slower backup | 20 |
+   | Waiting to hedge | 12 | The first backup | 13 |
+   | A node's queue | 10 | The trip to the primary | 12 |
+   | Reads from the bucket | 8 | The primary's sync | 8 |
+   | The version | 7 | A node's stalls | 6 |
+
+What to try next:
+
+- A node's core loop still stalls for 135 ms in each second. `Jobs.tick` is 6% of it while an index is built, and the tiers' round still walks every object.
+- At half the rate, reads from the bucket were 22% of slow traversals' time. The first cluster saw 1%. There is one hedge for every six traversals, and hedges go to cold copies, so they are the first suspect. The
+  quicker moves are the second.
+- Moves end in 4 s here, so "2% moving" means 83 a second. Their fills are probably most of the bucket's traffic.
+- `HealthMonitor.review` is still 6% of a proxy's loops, and the balancer takes a quarter of a core.
+- Waits for the primary and the slower backup are 32% of slow writes' time, and traversals do not hold, so writes that pass a slow copy would not yet be the cure.
