@@ -61,6 +61,24 @@ On 12 real machines, parting then ran away. Three faults of 20 s each had one se
 healthy nodes were parted and up to four such nodes were benched. Whether that caused the second or only followed a stall of the hosts is not known. Links are
 now left alone while more than two nodes, and more than one in eight, are complained of. That has been tested only in simulation.
 
+### Both ends of a cut link
+
+`aCutBetweenTwoNodesHoldsWritesUpOnlyBriefly` allows 120 ms, and began to fail after the work on the leader's loop and the node's tick. I suspected the new
+tallies and a sleeping partition, but a trace showed both working. Each end of a cut was parted on its own third complaint, so writes waited for the
+end that noticed last. Release 0.3.1 passed the test's seed by 2 ms, and the new code only drew other timings. I did not bisect, as the spread was there before.
+
+| Time until the first partition's set is parted, on seeds 1 to 40 | Over 120 ms | Worst, ms | The test's seed, ms |
+|---|---|---|---|
+| 0.3.1 | 10 | 239 | 118 |
+| Before this change | 10 | 147 | 134 |
+| **Part both ends at once, if each complains of the other** | 2 | 122 | 116 |
+| Part both ends on the word of one | 2 | 122 | 116 |
+
+The last is better on one of 20 further seeds, with 106 ms against 173. I did not take it: a lost packet stalls only one connection, and a set that
+has parted with one backup cannot spare the other. So 3 of 60 seeds still pass 120 ms, and other timings may fail the test again.
+Complaints leave every 33 ms rather than every 25, since three reviews fall a nanosecond short of the margin. I left that alone, untried: a gap that
+equals the least patience would let jitter decide whether two complaints are enough.
+
 ## A zone that is cut off
 
 Nearly every write meets the zone, so the first second shows the whole time to detect. At 500 writes a second the last of eight nodes waited for a second
