@@ -395,7 +395,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A constraint was declared with rights that its user had lost](031-found-a-constraint-declared-with-lost-rights.md)
 - [A directory member ran out of heap](031-found-a-member-ran-out-of-heap.md)
 - [A rebuild forgot the idempotency key of a command](031-found-a-rebuild-forgot-a-commands-key.md)
-- [An installed chart's cluster once did not form](031-found-an-installed-chart-never-formed.md)
+- [The start-up cache did not fit in a small container's heap](031-found-the-start-up-cache-did-not-fit.md)
 - [A check of changed tests, and of the system's batches](031-check-of-changed-tests.md)
 - [A check of the fixes to settings, restores, backups, expiry and import](031-check-of-operations.md)
 - [A check of the fixes of planning, idempotency keys, own writes and unchecked constraints](031-check-of-transactions.md)

@@ -1,12 +1,12 @@
-# An installed chart's cluster once did not form
+# The start-up cache did not fit in a small container's heap
 
-**The cause was not found, and nothing in the product was changed.**
-
-**How it showed.** `InstalledChartTest` failed once, on 3ae1f362, at a load of about 130 on 32 cores. For five minutes the first user's proxy got no version.
+**How it showed.** `InstalledChartTest` failed in the whole suite, on 3ae1f362, at a load of about 130 on 32 cores. For five minutes the first user's proxy got no version.
 The other pods' logs were deleted with the test's folder.
 
 **What that says.** The leader answers no tick before the first placement, which needs all three members to have compared their logs, and all three nodes
 to be alive. The test restarts nothing, so the early end of any one of six processes looks just like this. Killing one node gave the same lines.
+
+It passed by itself, so we blamed the load, and guessed wrongly:
 
 | Suspect | What reading showed |
 |---|---|
@@ -23,7 +23,14 @@ to be alive. The test restarts nothing, so the early end of any one of six proce
 **Tried.** Three members and three nodes, with TLS and the chart's JVM options, were started six times on two cores beside two busy loops. Each formed in
 16 to 21 s. That was on a later commit than the failure's, and without proxies.
 
-**What changed.** A failure of the test now shows, for each pod and for MinIO, whether it runs or its exit code, and the last 40 lines of its log. It also
+**Cause.** It failed in the next whole run too. Those runs had a start-up cache, and the single ones had been built without. With 2 GiB, the JVM's first heap is hardly more
+than a member's young generation of 32 MiB. The cache's objects must fit in the rest, or the JVM exits. [Without compact headers](031-a10-compact-headers.md) they take 6.7 MB, and
+no longer did. So every member of the default chart died at its start. Release 0.3.1 had the same fault for `import` in 1 GiB, and for `status` and `user` in 512 MiB.
+
+**Fix.** Every process has a least heap that leaves 32 MiB of old generation. `-Xms` would also have shrunk the first heap on large machines, and made a member's collections more
+frequent. `SmallMachineTest` starts seven commands in 512 MiB, of which five failed by hand before.
+
+**What else changed.** A failure of the test now shows, for each pod and for MinIO, whether it runs or its exit code, and the last 40 lines of its log. It also
 shows each server's answer to `/ready`, since a healthy node logs nothing. The limits are the same. I saw that report by killing a node during the
 installation, and did not provoke it from a test method.
 
