@@ -46,3 +46,6 @@ gone within one deadline of it, or a checkpoint's life more after a restore in p
 **Tests.** `RepeatedRestoresTest`, whose first three cases failed without the fixes. Its earlier case asked that the first history go while the second stays, which would not have erased
 anything. The fourth deletes one vertex in two clusters with one catalog, and finds nothing in common between the records. It replaces a sum in `ErasureDeadlineTest` that no
 settings could meet. K13d is the old behaviour, and K13e forgets the plain records. `LastLabelsTest` asserted the 32 shared bits, and now asserts the partition, with seven of them.
+
+`ErasureTest`, on real processes, required the vertex's id to be in some file before the erasure, which is no longer so. It now requires the id to be in no file even then, and
+the record's sealed bytes to be there before the erasure and gone after it.

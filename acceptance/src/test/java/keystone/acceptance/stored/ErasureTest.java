@@ -15,9 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.model.PropertyMap;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.query.graph.Read;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class ErasureTest {
   private static final String SECRET = "Erased-Person";
   private static final String KEPT = "Kept-Person";
+  private static final int LAST_LABELS = Catalog.FIRST_INTERNAL_LABEL + 2;
+  private static final int SEALED_PROPERTY = 2;
   private static final Unique ANY_CONSTRAINT =
       new Unique(
           1, "", 1, List.of(0), Unique.FIRST_ENTRY_LABEL, Unique.State.READY, 0, Unique.NO_WORKER);
@@ -50,12 +60,14 @@ final class ErasureTest {
           """,
           names);
       cluster.run("backup", "--to", backups.resolve("before")).succeeded();
-      // The record of its last labels holds its id, which is a digest of its key.
+      // Its id is a digest of its key, which the record of its last labels holds only sealed.
       ByteWriter id = new ByteWriter();
       id.writeLong(cluster.query("MATCH (p:Vip) RETURN id(p)").getFirst().get(0).asLong());
       String idBytes = new String(id.toArray(), ISO_8859_1);
       cluster.query("MATCH (p:Person {name: $secret}) DETACH DELETE p", names);
-      assertThat(filesWith(idBytes, cluster.folder())).isNotEmpty();
+      assertThat(filesWith(idBytes, cluster.folder())).isEmpty();
+      String sealed = sealedLastLabels(cluster);
+      assertThat(filesWith(sealed, cluster.folder())).isNotEmpty();
       cluster.query("MATCH (p:Person {email: 'e1'}) REMOVE p.note");
       assertThat(filesWith(SECRET, cluster.folder()))
           .anyMatch(file -> file.startsWith("blob"))
@@ -75,11 +87,28 @@ final class ErasureTest {
       assertThat(filesWith(SECRET, cluster.folder())).isEmpty();
       assertThat(filesWith(digest, cluster.folder())).isEmpty();
       assertThat(filesWith(idBytes, cluster.folder())).isEmpty();
+      assertThat(filesWith(sealed, cluster.folder())).isEmpty();
       cluster.run("backup", "--to", backups.resolve("after")).succeeded();
       assertThat(filesWith(SECRET, backups.resolve("after"))).isEmpty();
       assertThat(filesWith(KEPT, backups.resolve("after"))).isNotEmpty();
       assertThat(cluster.query("MATCH (p:Person) RETURN count(p)").getFirst().get(0).asInt())
           .isEqualTo(20_000);
+    }
+  }
+
+  /** The sealed bytes of the cluster's only record of last labels. */
+  private static String sealedLastLabels(TestCluster cluster) {
+    Projection wholeRows = new Projection(true, false, new int[0], true, false);
+    ReadSpec scan = new ReadSpec.Scan(LAST_LABELS, List.of(), Limit.NONE, wholeRows);
+    try (ClusterSession session = new ClusterSession(cluster.addressesOf("directory"))) {
+      PropertyMap row =
+          session.call(own ->
+              own.read(reader -> {
+                try (Read read = reader.open(scan, ReadInput.NONE)) {
+                  return requireNonNull(read.next()).wholeRows().getFirst();
+                }
+              }));
+      return new String((byte[]) requireNonNull(row.get(SEALED_PROPERTY)), ISO_8859_1);
     }
   }
 
