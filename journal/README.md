@@ -186,6 +186,8 @@ product as it is now.
 | [two-billion](two-billion.md) | Two billion vertices on 96 machines |
 | [half-cause](half-cause.md) | Why that graph was ten times slower: the leader's loop |
 | [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |
+| [check-of-sign-on-and-rights](check-of-sign-on-and-rights.md) | An independent check of sign-on, the audit log and rights |
+| [seeds-and-reproductions](seeds-and-reproductions.md) | Seeds, fault runs and old reproductions before 0.3.0 |
 | [newcomer-read](newcomer-read.md) | Where a reader new to the code stumbled |
 | [peak-after-stalls](peak-after-stalls.md) | The main job against 22c4b910 in three runs, overload, and the deep and light shapes |
 

@@ -14,3 +14,15 @@ All six runs held, with no error and no wrong answer in 982,708 each. The median
 `expireBefore` itself went from a median of 26 to 31 ms to one of 37 to 38, which is the further tick.
 
 The fixes were not measured one by one, and the Light and Deep shapes were not run on this commit.
+
+## After the work on wide clusters
+
+The same shape and rate ran again with the seed 90423, in turns.
+
+| Servers | Held | CPU a traversal, µs | Traversals' p99, ms | Writes' p99, ms | The mean index build, s |
+|---|---|---|---|---|---|
+| df25f7de (0.3.1) | No, yes, yes | 434, 404, 417 | 39.2, 23.4, 27.5 | 55.3, 34.6, 40.7 | 7.8, 7.5, 7.7 |
+| 36ae6dfc | Yes, no, yes | 393, 464, 422 | 22.8, 76.8, 24.8 | 33.5, 81.9, 36.1 | 5.1, 5.2, 5.0 |
+
+No run had an error, or a wrong answer in 984,200. Index builds take a third less time, and the CPU is within the spread. **Each build missed once, and the new one's miss is the worse.**
+The host withheld 10 s of CPU in 0.3.1's miss, which may explain it. It withheld only 1.9 s in the other, whose cause is not known. The Light and Deep shapes were not run.

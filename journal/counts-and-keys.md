@@ -129,3 +129,5 @@ The page by key behind a hop and the range from an `UNWIND` were mended after th
 
 Still over three times Neo4j's are pages through [an index and a long link](shortlists.md#what-is-left), and a page by key with a selective test of another property.
 The page behind a hop may be too. A rare type's edges still take a scan of the records around them.
+
+The counts by footers were [too high after a restore](bugs/count-too-high-after-a-restore.md) at first.

@@ -55,6 +55,29 @@ These were read and not run.
 | `SignInTest` | Same assertions. Its second proxy now leaves in order, since the manual says that a silent one fails `SHOW TRANSACTIONS` for 20 s |
 | `DiskCopiesTest` | Follows a signature |
 
+## The remaining tests
+
+A second model, which wrote none of these changes either, read their diffs against 0.3.1 and ran nothing. The checks of [operations](031-check-of-operations.md) and
+[transactions](031-check-of-transactions.md) have the others. No test needs restoring, and none of these had a seed, a time limit or its faults eased.
+
+| Test | Verdict |
+|---|---|
+| `ErasureTest` | Stricter. The id must now be absent even before the erasure. The sealed record takes its place as the proof that the search can find something, and must be gone afterwards |
+| `ProxyClockTest` | Sound. A proxy that is 1 or 48 hours slow is now refused, so the test demands that, that no edge goes, and the old result through another proxy. The case that kills a slow proxy has one of 50 s, since a slower one can no longer set a retention |
+| `HistoryTimeTest` | Sound for the new rule, and **weaker in one respect**. A step of the members alone had to date nothing late. It now gives two times, which must enclose both sides' clocks and meet again, and `RestoreTimeTest` has the refusal between them. The two cases of a sleep bound only the earlier time from above |
+| `RebuildHistoryTest` | Rightly deleted. Both cases tested the command's own dropping of checkpoints at level 1, at which this build never runs. Their sibling at today's level stays, and so does the case of a checkpoint that level 1 left |
+| `DoubtedEntriesTest` | Rightly deleted with its class. No unchecked entry is read now, which covers every case that it doubted. Its four cases in which unchecked entries had to serve are the bug |
+| `RebuildTest` | One known issue is now asserted, with a second use of each key. The other needed a witness that 0.3.0 never logged, so no build could pass it. A new case took its place |
+| `ServiceCheck` in `verify`, and the simulator's `Client`, `History` and `Write` | **Looser, as far as the new refusal needs.** Each excuses it only for a lease or a tip below a cutoff that had been sent. The simulator counts such a write as denied, so it must not show, and its other expiring type still drops late edges. Neither of the two checks demands a refusal. `LateWriteTest` does, for every route |
+| The simulator's `Run`, `Observer` and `SimCluster`, and `RandomFaultsTest` | Stricter. Nodes restart with flags that would delete the history, no partition with work may sleep, and the leader's index of placements is checked. The time for purges is the same |
+| `ActivityTest`, `CatalogCommitTest`, `UniqueRaceTest`, `RetentionFitTest` | Cases that were expected to fail now assert, or have successors in `SharedAddressTest` and `KeyedBuildTest`, of which only the names were read. `ActivityTest` runs at both levels |
+| `FirstLineTest`, `QuotingTest`, `HiddenDataTest`, `OpenDifferencesTest` | What went asked for an answer that the manual now rules out. The first three assert the documented one. The last has no successor there |
+| `FeedAcrossUpgradeTest`, `ChangeFeedTest` | Sound. They start at level 1, which they are about. The archive lacks the edges that one wished for, so it demands a refusal, in both directions |
+| `LateWriteTest` | Stricter. Its annotation only moved, and every route now runs under a cutoff too |
+| `ExpiryTest`, `ExpiredWriteTest`, `MovedUpdateTest`, `JudgedAtCommitTest` | Given `dropLateEdges`, with the same assertions. The last has a new case for the refusal |
+| `SharedBucketsTest`, `HandOverTest`, `ClosedVertexTest`, `SteppedClocksTest`, `RetainedImportTest`, `JobPaceTest`, `UploadTimeoutTest`, `CompilerOptionsTest`, `ChartTest` | The old assertions, and more |
+| `InstalledChartTest`, `InheritedDeleteTest`, `LongReplayTest`, `RaceTest`, `ReadRouterTest`, `LifelineTest`, `NoProxyTest`, `PacedIoHandlerTest` | They follow signatures, or report more on a failure |
+
 ## Broken rules
 
 The text of all 482 applies, W9n and K13b included, and each altered class compiles. Only the three new ones were run.
