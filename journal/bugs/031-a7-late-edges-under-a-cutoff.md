@@ -29,3 +29,6 @@ above that edge had been asked for. One of the simulator's two types drops late 
 **Tests.** `LateWriteTest`, `JudgedAtCommitTest.andIsRefusedByOneThatDropsNoEdge` and `RetainedImportTest`, with the broken rule E8. The cases that need no new option were run on the old code, and failed.
 
 **Not checked.** `verify`, and an upgrade on real processes.
+
+**Open, by reading.** For a stopped retention, `ExpiryProcedures.describe` shows the retention's own `dropLateEdges`, while `TimeProperty.dropsLateEdges` goes by the type's flag. After an
+import the two can differ, so that `false` is shown while late edges are dropped. It has not been reproduced, and has no test or fix yet.

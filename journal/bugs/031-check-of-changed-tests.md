@@ -81,3 +81,20 @@ A second model, which wrote none of these changes either, read their diffs again
 ## Broken rules
 
 The text of all 482 applies, W9n and K13b included, and each altered class compiles. Only the three new ones were run.
+
+## What a reading of the product's changes would mend
+
+None of these costs was measured.
+
+| Where | What |
+|---|---|
+| `IdempotencyKey` | A signed-in user's keyed write reads two records in turn and writes both, usually in one more partition |
+| `Round.add` | It calls `DiskCache.hasCopy` on cold reads only to label a timer |
+| `Tombstones.mayHide` | It streams over the tombstones' ids for each group of a counted list |
+| `Primaries.tick` | Any node's change wakes every held partition |
+| `ArchiveReader.levelOf` | A read with an empty name lists the bucket for one byte. `Checkpoint` should hold the level |
+| `InheritedSchema.isFinalized`, `Epochs.unconfirmed`, `Origin` | Gates of level 1 that cannot be reached |
+| `RoutingUpdates.held` and `Holdings.partitionsOf`; `HeldSegments` and `NewestRanking` | Nearly the same index twice |
+| `Tiers` | A round locks several times for each object, and patches its totals by differences |
+| `EndpointList.move` | Moving one object reads it four times |
+| `UniqueBuilds.reasonFoundElsewhere` | It swallows every `KeystoneException`, and retries until the statement ends |

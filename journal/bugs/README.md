@@ -398,5 +398,6 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [The start-up cache did not fit in a small container's heap](031-found-the-start-up-cache-did-not-fit.md)
 - [A check of changed tests, and of the system's batches](031-check-of-changed-tests.md)
 - [A check of the fixes to settings, restores, backups, expiry and import](031-check-of-operations.md)
+- [A check of the changes for scale](031-check-of-scale.md)
 - [A check of the fixes of planning, idempotency keys, own writes and unchecked constraints](031-check-of-transactions.md)
 - [Changes of other labels starved a constraint's build](031-starved-constraint-builds.md)
