@@ -22,3 +22,6 @@ feed off and on ends that at once. A shard's cursor is refused at such a vertex 
 
 **Tests.** `HiddenKeyOrderTest`, with the variants D13a to D13c. `LimitedUserTest` compares the shards with the whole feed for random rights. Not checked: a real
 process of release 0.3.1 beside this one, and the strength of the shuffle, which is no cipher.
+
+**Open.** [A later check](031-check-of-the-remaining-rows.md) found a relative: edges get their ids in the order of their creation, so those that an unlimited user's scan creates go partition by
+partition. `HiddenKeyOrderTest` has it as a known issue, and no fix has been tried. A first form of that test compared the ids' order with that of a plain scan, and did not show it.

@@ -396,8 +396,10 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A directory member ran out of heap](031-found-a-member-ran-out-of-heap.md)
 - [A rebuild forgot the idempotency key of a command](031-found-a-rebuild-forgot-a-commands-key.md)
 - [The start-up cache did not fit in a small container's heap](031-found-the-start-up-cache-did-not-fit.md)
+- [Are the new broken variants caught?](031-check-of-broken-rules.md)
 - [A check of changed tests, and of the system's batches](031-check-of-changed-tests.md)
 - [A check of the fixes to settings, restores, backups, expiry and import](031-check-of-operations.md)
 - [A check of the changes for scale](031-check-of-scale.md)
+- [A check of the remaining rows on real processes](031-check-of-the-remaining-rows.md)
 - [A check of the fixes of planning, idempotency keys, own writes and unchecked constraints](031-check-of-transactions.md)
 - [Changes of other labels starved a constraint's build](031-starved-constraint-builds.md)

@@ -1,6 +1,7 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 final class HiddenKeyOrderTest {
@@ -135,6 +137,22 @@ final class HiddenKeyOrderTest {
                     db.as("ana", CUSTOMERS + "RETURN c.rank SKIP %d LIMIT 5".formatted(5 * page)))
                 .collect(Collectors.joining()))
         .isEqualTo(rows);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void norDoTheIdsOfEdgesThatAnotherUsersScanCreated() {
+    db.root(FEED_ON, CUSTOMERS + "SET c.seen = true");
+    Set<String> ofOnePartition = Set.copyOf(ranks(db, "root", 0, 2));
+    db.root(CUSTOMERS + "CREATE (c)-[:SAW]->(c)");
+
+    String byId = db.as("ana", "MATCH (c:Customer)-[e:SAW]->() RETURN c.rank ORDER BY id(e)");
+
+    List<Boolean> sides = Stream.of(byId.split("(?<=])")).map(ofOnePartition::contains).toList();
+    assertThat(sides).hasSize(22).contains(true, false);
+    long changes =
+        IntStream.range(1, 22).filter(i -> !sides.get(i).equals(sides.get(i - 1))).count();
+    assumeTrue(changes > 1, "Known issue: the ids go partition by partition");
   }
 
   @Test
