@@ -394,6 +394,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A change of team freed a user's idempotency keys](031-found-a-change-of-team-freed-a-key.md)
 - [A constraint was declared with rights that its user had lost](031-found-a-constraint-declared-with-lost-rights.md)
 - [A directory member ran out of heap](031-found-a-member-ran-out-of-heap.md)
+- [A stopped retention showed a rule that was not in force](031-found-a-stopped-retention-showed-its-own-rule.md)
 - [A rebuild forgot the idempotency key of a command](031-found-a-rebuild-forgot-a-commands-key.md)
 - [The start-up cache did not fit in a small container's heap](031-found-the-start-up-cache-did-not-fit.md)
 - [Are the new broken variants caught?](031-check-of-broken-rules.md)

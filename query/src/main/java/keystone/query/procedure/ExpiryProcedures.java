@@ -110,7 +110,7 @@ final class ExpiryProcedures {
         retention == null ? null : retention.unit().label(),
         firstKept(expiry, TimeKind.INTEGER),
         firstKept(expiry, TimeKind.DATETIME),
-        retention == null ? time.dropsLateEdges() : retention.rules().dropsLateEdges(),
+        time.dropsLateEdges(),
         retention == null ? null : retention.rules().allowsOtherTimes(),
         time.keptKinds().stream().map(TimeKind::plural).toList(),
         firstKept(expiry, TimeKind.FRACTIONAL_FLOAT));

@@ -75,6 +75,20 @@ final class EarlierExpiryTest {
     assertThat(cluster.run(1, LEFT)).isEqualTo("[new]");
   }
 
+  @Test
+  void aStoppedRetentionShowsTheRuleForLateEdgesThatIsInForce() {
+    String shown = "CALL keystone.retentions() YIELD dropLateEdges RETURN dropLateEdges";
+    call(new TimeCommand.Expire(new Expiry(0, ts, 10, Expiry.NEVER)));
+    Retention stopped = Retention.stopped(3600, Retention.Unit.SECONDS, Retention.Rules.DEFAULT);
+    call(new TimeCommand.SetRetention(0, ts, stopped));
+    cluster.run(0, "CREATE ()-[:T {name: 'z', ts: 5}]->()");
+    assertThat(cluster.run(1, LEFT)).doesNotContain("[z]");
+    assertThat(cluster.run(1, shown)).isEqualTo("[true]");
+
+    cluster.run(0, RETAIN.formatted("PT1H"));
+    assertThat(cluster.run(1, shown)).isEqualTo("[false]");
+  }
+
   private void retainAsBefore() {
     long nowSeconds = cluster.administer(administration -> administration.time().certainSeconds());
     Retention retention =
