@@ -24,4 +24,4 @@ feed off and on ends that at once. A shard's cursor is refused at such a vertex 
 process of release 0.3.1 beside this one, and the strength of the shuffle, which is no cipher.
 
 **Open.** [A later check](031-check-of-the-remaining-rows.md) found a relative: edges get their ids in the order of their creation, so those that an unlimited user's scan creates go partition by
-partition. `HiddenKeyOrderTest` has it as a known issue, and no fix has been tried. A first form of that test compared the ids' order with that of a plain scan, and did not show it.
+partition. [That is now fixed](040-ids-told-the-order-of-hidden-keys.md) for keys that were hidden at the time. A first form of that test compared the ids' order with that of a plain scan, and did not show it.

@@ -36,7 +36,7 @@ The first five ran before the fixes above.
 While the first call under a key is still taking a checkpoint, an overlapping repeat can fail with `ArgumentError` or `ExecutionFailed` instead of
 `AlreadyApplied`. Only one of the six calls succeeded. The probe's own query of the checkpoint's state was wrong, so the state at each answer was not checked.
 
-`OverlappingCheckpointTest` now shows the `ArgumentError`, and is expected to fail. A take acts at once, and its key is used only at the commit, after the checkpoint is
+`OverlappingCheckpointTest` showed the `ArgumentError`, which [has since been fixed](040-a-repeat-found-its-own-checkpoint.md). A take acts at once, and its key is used only at the commit, after the checkpoint is
 ready. In between, a repeat finds the name taken and the key free.
 
 | Option | Judgement |

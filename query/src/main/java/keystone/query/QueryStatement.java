@@ -149,8 +149,9 @@ final class QueryStatement implements PreparedStatement {
 
     graph.noteNamed(plan.matchedLabels(), plan.unknownNames());
     Profile profile = isProfiled() ? new Profile() : null;
-    boolean mayWrite = !statement.batches() && (kind() == Kind.WRITE || kind() == Kind.READ_WRITE);
-    try (Execution execution = new Execution(graph, plan.constantCount(), profile, mayWrite)) {
+    boolean writes = kind() == Kind.WRITE || kind() == Kind.READ_WRITE;
+    try (Execution execution =
+        new Execution(graph, plan.constantCount(), profile, writes, statement.batches())) {
       for (int i = 0; i < plan.parameters().size(); i++) {
         execution.setConstant(i, parameters.get(plan.parameters().get(i)));
       }

@@ -65,7 +65,7 @@ public final class HistoryTable {
     switch (change.command()) {
       case HistoryCommand.Limit(long seconds) -> limit(seconds);
       case HistoryCommand.Settle settle -> settle(settle);
-      case HistoryCommand.Take(String name, long keepSeconds) -> {
+      case HistoryCommand.Take(String name, long keepSeconds, long takerKey) -> {
         if (state.named(name).isEmpty() && keepSeconds <= maxKeepSeconds && !state.isFull()) {
           checkpoints.add(
               new Checkpoint(
@@ -76,7 +76,8 @@ public final class HistoryTable {
                   ownerEpoch,
                   change.timeMillis(),
                   change.membersSeconds(),
-                  keepSeconds));
+                  keepSeconds,
+                  takerKey));
         }
       }
       case HistoryCommand.Schedule(long after, long keepSeconds, boolean prompt) -> {

@@ -14,8 +14,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.PropertyMap;
-import keystone.model.VertexHash;
-import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
@@ -24,7 +22,6 @@ import keystone.model.catalog.Tokens;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Filter;
 import keystone.model.read.ReadSpec;
-import keystone.model.value.ElementIds;
 import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
@@ -202,13 +199,6 @@ final class VisibleGraph implements Visibility {
   @Override
   public boolean showsKey(int label) {
     return label(label).always(Filter.KEY);
-  }
-
-  @Override
-  public long placeInScan(VertexId vertex) {
-    return showsKey(vertex.label())
-        ? vertex.hash()
-        : VertexHash.mix(ElementIds.hashedId(vertex, catalog.idSecret()));
   }
 
   @Override

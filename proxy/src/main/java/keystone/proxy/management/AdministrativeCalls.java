@@ -5,7 +5,9 @@ import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.retry.Replays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's administrative calls, through all of its attempts. Changes of users, teams and
@@ -22,15 +24,15 @@ public final class AdministrativeCalls {
   private final CallLog<Boolean> made = new CallLog<>();
   private final CallLog<CatalogEdit> held = new CallLog<>();
   private final boolean readOnly;
-  private final boolean keyed;
+  private final @Nullable IdempotencyKey key;
   private boolean holds = true;
   private boolean hasLookedAgain;
   private Position settled = Position.START;
 
-  /** Takes whether the transaction may only read, and whether it has an idempotency key. */
-  public AdministrativeCalls(boolean readOnly, boolean keyed) {
+  /** Takes whether the transaction may only read, and its idempotency key. */
+  public AdministrativeCalls(boolean readOnly, @Nullable IdempotencyKey key) {
     this.readOnly = readOnly;
-    this.keyed = keyed;
+    this.key = key;
   }
 
   public static KeystoneException writeInReadMode() {
@@ -77,12 +79,16 @@ public final class AdministrativeCalls {
   }
 
   boolean areKeyed() {
-    return keyed;
+    return key != null;
+  }
+
+  @Nullable IdempotencyKey key() {
+    return key;
   }
 
   /** True once for a keyed transaction, which may then be replayed to look at its key again. */
   boolean tryToLookAgain() {
-    boolean may = keyed && !hasLookedAgain;
+    boolean may = areKeyed() && !hasLookedAgain;
     hasLookedAgain = true;
     return may;
   }

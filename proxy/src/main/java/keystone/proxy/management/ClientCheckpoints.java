@@ -14,6 +14,7 @@ import keystone.model.io.Level;
 import keystone.proxy.access.Audit;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.cluster.CheckpointSnapshots;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.retry.WaitEnded;
 import keystone.query.graph.Checkpoints;
@@ -127,21 +128,38 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
           "Under an idempotency key, the drop of '%s' holds only from the commit. Take the checkpoint in a later transaction"
               .formatted(name));
     }
-    if (before.named(name).isPresent()) {
+    Checkpoint existing = before.named(name).orElse(null);
+    if (existing != null && !isOfThisKey(existing)) {
       throw refusal("There is already a checkpoint named '" + name + "'");
     }
-    long keepSeconds = keep == null ? before.maxKeepSeconds() : keep.toSeconds();
-    requireRoom(before, keepSeconds);
     // It would hold back the flushes that the checkpoint needs.
     client.attempt().releaseSnapshot();
+    if (existing == null) {
+      begin(name, keep == null ? before.maxKeepSeconds() : keep.toSeconds(), before);
+    }
+    awaitReady(name);
+  }
+
+  /** Then a repeat takes it for its own, and the key's record decides between the two (W9). */
+  private boolean isOfThisKey(Checkpoint checkpoint) {
+    IdempotencyKey key = client.caller().calls().key();
+    return key != null && key.hasTaken(checkpoint, client.services().directory().latestMillis());
+  }
+
+  private void begin(String name, long keepSeconds, HistoryState before) {
+    requireRoom(before, keepSeconds);
+    IdempotencyKey key = client.caller().calls().key();
     change(
-        new HistoryCommand.Take(name, keepSeconds),
+        new HistoryCommand.Take(name, keepSeconds, key == null ? 0 : key.takerKey()),
         "took the checkpoint " + name,
         after -> {
           if (after.named(name).isEmpty()) {
             requireRoom(after, keepSeconds);
           }
         });
+  }
+
+  private void awaitReady(String name) {
     while (!look()
         .named(name)
         .orElseThrow(() ->

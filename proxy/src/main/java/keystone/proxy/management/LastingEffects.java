@@ -21,7 +21,9 @@ public final class LastingEffects {
 
   /** The failure as the client must hear it. */
   public KeystoneException explain(KeystoneException failure) {
-    if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+    // Of two calls under one key, each may have acted before the other committed (W9).
+    if (failure.code() == ErrorCode.OUTCOME_UNKNOWN
+        || (failure.code() == ErrorCode.ALREADY_APPLIED && extent != Extent.COMMIT)) {
       return failure;
     }
     return switch (extent) {

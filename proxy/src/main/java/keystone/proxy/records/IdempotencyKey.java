@@ -21,6 +21,7 @@ import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.history.Checkpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,10 @@ public final class IdempotencyKey {
   /** The entry of {@code tx_metadata} that carries the key. */
   public static final String METADATA_NAME = "idempotencyKey";
 
-  /** A day is promised. The rest covers the time between a key's stamp and its commit. */
-  private static final long KEPT_MILLIS = HOURS.toMillis(24) + MINUTES.toMillis(10);
+  private static final long PROMISED_MILLIS = HOURS.toMillis(24);
+
+  /** The rest covers the time between a key's stamp and its commit. */
+  private static final long KEPT_MILLIS = PROMISED_MILLIS + MINUTES.toMillis(10);
 
   private static final int MAX_LENGTH = 256;
 
@@ -133,6 +136,17 @@ public final class IdempotencyKey {
         Records.IDEMPOTENCY_KEY,
         KeyUse.STAMP,
         () -> transactor.earliestMillis() - KEPT_MILLIS);
+  }
+
+  /** What a checkpoint knows the key by. It is never 0, and differs between teams. */
+  public long takerKey() {
+    return records.getFirst().hash() | 1;
+  }
+
+  /** Whether a call under this key took the checkpoint, so lately that a repeat is still one. */
+  public boolean hasTaken(Checkpoint checkpoint, long nowMillis) {
+    return checkpoint.takerKey() == takerKey()
+        && nowMillis - checkpoint.timeMillis() < PROMISED_MILLIS;
   }
 
   /** What the list of deletes knows the key by. Another that shares it only has to wait. */

@@ -92,7 +92,7 @@ final class AttemptSeries {
                 options.metadata()),
             lifeline,
             new RightsWatch(services.rights(), lifeline, identity, audit, clearance),
-            new AdministrativeCalls(options.readOnly(), idempotencyKey != null),
+            new AdministrativeCalls(options.readOnly(), idempotencyKey),
             new LastingEffects());
     this.history = new History(client.calls());
     this.meter = services.admission().open(identity.team(), lifeline);

@@ -23,6 +23,7 @@ import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.query.graph.Visibility;
 import keystone.query.result.Counter;
 import keystone.runtime.Turns;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class Execution implements Environment, AutoCloseable {
 
   private final @Nullable Profile profile;
   private final Memory memory;
+  private final boolean statementWrites;
   private final Work work = new Work();
   private Map<Counter, Long> committed = Map.of();
   private Graph graph;
@@ -53,11 +55,22 @@ public final class Execution implements Environment, AutoCloseable {
   private @Nullable Runnable passTurn;
   private Guess guess = Guess.FOUND;
   private @Nullable HashedIds hashedIds;
+  private @Nullable ScanOrder scanOrder;
   private final Map<String, BiPredicate<VertexId, Long>> successorTests = new HashMap<>(0);
 
-  /** Makes a run of a plan with this many constants, none of which is known yet. */
-  public Execution(Graph graph, int constantCount, @Nullable Profile profile, boolean mayWrite) {
-    this.mayWrite = mayWrite;
+  /**
+   * Makes a run of a plan with this many constants, none of which is known yet.
+   *
+   * @param inBatches whether it leaves its writes to other transactions
+   */
+  public Execution(
+      Graph graph,
+      int constantCount,
+      @Nullable Profile profile,
+      boolean writes,
+      boolean inBatches) {
+    this.statementWrites = writes;
+    this.mayWrite = writes && !inBatches;
     this.first = graph;
     this.graph = graph;
     this.constants = new Constants(constantCount);
@@ -100,13 +113,21 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** As {@link #open(ReadSpec, ReadInput)}, with another guess than that vertices are found. */
   public Read open(ReadSpec spec, ReadInput input, Guess likely) {
-    if (spec.isScan() && SortedScan.isNeededFor(spec, graph.visibility())) {
+    if (spec.isScan() && SortedScan.isNeededFor(spec, scanOrder())) {
       // A second pass would see what the statement has written since the first.
       long windowBytes =
           mayWrite ? Long.MAX_VALUE : Math.min(MAX_SCAN_WINDOW_BYTES, graph.memoryLimitBytes() / 8);
       return new SortedScan(this, spec, this::openUnsorted, windowBytes);
     }
     return open(graph::open, spec, input, likely);
+  }
+
+  public ScanOrder scanOrder() {
+    Visibility visibility = graph.visibility();
+    if (scanOrder == null || !scanOrder.isFor(catalog(), visibility)) {
+      scanOrder = new ScanOrder(catalog(), visibility, statementWrites);
+    }
+    return scanOrder;
   }
 
   /** Starts a scan whose order cannot show in any answer. */

@@ -11,12 +11,11 @@ import keystone.model.read.Rows;
 import keystone.query.batch.Batch;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
-import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A scan that may meet hidden keys, in the order of {@link Visibility#placeInScan}. Storage's order
- * would tell of their hashes. Each pass reads everything, and keeps the next rows that fit.
+ * A scan that may meet hidden keys, in the {@link ScanOrder}. Storage's order would tell of their
+ * hashes. Each pass reads everything, and keeps the next rows that fit.
  */
 final class SortedScan implements Read {
   private static final int PLACE_BYTES = 96;
@@ -63,7 +62,7 @@ final class SortedScan implements Read {
     held = new Rows(whole.projection(), 0);
   }
 
-  static boolean isNeededFor(ReadSpec spec, Visibility visibility) {
+  static boolean isNeededFor(ReadSpec spec, ScanOrder order) {
     Projection asked = spec.projection();
     boolean rowsDiffer =
         asked.vertices()
@@ -73,8 +72,7 @@ final class SortedScan implements Read {
             || (spec instanceof ReadSpec.EdgeScan edges && edges.starts());
     return rowsDiffer
         && !asked.countOnly()
-        && !visibility.showsKey(
-            spec instanceof ReadSpec.Scan scan ? scan.label() : ReadSpec.ANY_LABEL);
+        && order.isSecret(spec instanceof ReadSpec.Scan scan ? scan.label() : ReadSpec.ANY_LABEL);
   }
 
   @Override
@@ -94,11 +92,11 @@ final class SortedScan implements Read {
 
   private void pass() {
     keepFirst(0);
-    Visibility visibility = execution.graph().visibility();
+    ScanOrder order = execution.scanOrder();
     Place firstDropped = null;
     try (Read read = open.apply(whole)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        take(rows, visibility, firstDropped);
+        take(rows, order, firstDropped);
         while (places.size() > 1
             && (places.size() / 2 >= wantedRows || memory.bytes() > windowBytes)) {
           firstDropped = keepFirst(Math.min(places.size() / 2, wantedRows));
@@ -113,7 +111,7 @@ final class SortedScan implements Read {
     last = places.isEmpty() ? last : places.getLast();
   }
 
-  private void take(Rows rows, Visibility visibility, @Nullable Place firstDropped) {
+  private void take(Rows rows, ScanOrder order, @Nullable Place firstDropped) {
     boolean ofEdges = whole instanceof ReadSpec.EdgeScan;
     int before = places.size();
     for (int group = 0; group < rows.groupCount(); group++) {
@@ -121,7 +119,7 @@ final class SortedScan implements Read {
         VertexId vertex = (ofEdges ? rows.starts() : rows.vertices()).get(row);
         Place place =
             new Place(
-                visibility.placeInScan(vertex),
+                order.placeOf(vertex),
                 vertex,
                 ofEdges ? rows.edgeIds().getLong(row) : 0,
                 group,

@@ -99,6 +99,6 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
       }
     }
     found.removeIf(vertex -> !labels.get(vertex.label()) || execution.entities().isDeleted(vertex));
-    return found.stream().sorted(execution.graph().visibility().scanOrder()).toList();
+    return found.stream().sorted(execution.scanOrder()).toList();
   }
 }

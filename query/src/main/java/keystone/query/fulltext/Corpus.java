@@ -21,9 +21,9 @@ import keystone.model.search.TermQuery;
 import keystone.model.search.Words;
 import keystone.model.value.EdgeValue;
 import keystone.query.execution.Execution;
+import keystone.query.execution.ScanOrder;
 import keystone.query.graph.LabelScan;
 import keystone.query.graph.Read;
-import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +46,9 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
     }
 
     /** How far through the stable order it is, from 0 to 1. */
-    double position(Visibility visibility) {
+    double position(ScanOrder order) {
       long hash =
-          visibility.placeInScan(
-              element instanceof EdgeValue edge ? edge.start() : (VertexId) element);
+          order.placeOf(element instanceof EdgeValue edge ? edge.start() : (VertexId) element);
       return ((hash >>> 1) + 1.0) / 0x1p63;
     }
   }
@@ -105,8 +104,7 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
               });
       if (found.size() > SAMPLE_SIZE) {
         return new Sample(
-            found.subList(0, SAMPLE_SIZE),
-            found.getLast().position(execution.graph().visibility()));
+            found.subList(0, SAMPLE_SIZE), found.getLast().position(execution.scanOrder()));
       }
       if (given < asked) {
         return new Sample(found, 1);

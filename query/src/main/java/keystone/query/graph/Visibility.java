@@ -1,9 +1,7 @@
 package keystone.query.graph;
 
-import java.util.Comparator;
 import java.util.function.IntPredicate;
 import keystone.model.PropertyMap;
-import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,21 +56,6 @@ public interface Visibility {
   /** How many labels' keys are hidden only since some of their vertices have had a second label. */
   default int keysHiddenByMarks() {
     return 0;
-  }
-
-  /**
-   * Scans go by this number, unsigned. It is the hash by which storage goes, unless that would tell
-   * of a hidden key.
-   */
-  default long placeInScan(VertexId vertex) {
-    return vertex.hash();
-  }
-
-  default Comparator<VertexId> scanOrder() {
-    return (one, other) -> {
-      int byPlace = Long.compareUnsigned(placeInScan(one), placeInScan(other));
-      return byPlace != 0 ? byPlace : one.compareTo(other);
-    };
   }
 
   /** Whether any property would show on a vertex with this row's marks. */

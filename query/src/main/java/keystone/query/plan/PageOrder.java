@@ -134,7 +134,6 @@ final class PageOrder {
     return Call.pure(
         List.of(vertex),
         (v, execution) ->
-            execution.graph().visibility().placeInScan((VertexId) requireNonNull(v[0]))
-                + Long.MIN_VALUE);
+            execution.scanOrder().placeOf((VertexId) requireNonNull(v[0])) + Long.MIN_VALUE);
   }
 }

@@ -115,9 +115,7 @@ final class StartPlanner {
               List.of(predicates.take(keys).operand()),
               (v, execution) -> {
                 List<VertexId> listed = idsOf(label, v[0], execution);
-                return isPart
-                    ? listed.stream().sorted(execution.graph().visibility().scanOrder()).toList()
-                    : listed;
+                return isPart ? listed.stream().sorted(execution.scanOrder()).toList() : listed;
               });
       bind(node, builder.unwind(ids, node), label);
       checkExists(node);

@@ -165,7 +165,7 @@ public final class PagedStartStep extends StreamingStep {
     }
 
     private void giveRest(VertexColumn vertices, IntList rows) {
-      Comparator<VertexId> order = execution.graph().visibility().scanOrder();
+      Comparator<VertexId> order = execution.scanOrder();
       int[] left =
           IntStream.range(0, vertices.size())
               .filter(at ->

@@ -48,7 +48,7 @@ public final class VertexUnionStep extends StreamingStep {
     if (!merges) {
       return inAnyOrder.process(execution, batch, next);
     }
-    Merge merge = new Merge(next, execution.graph().visibility().scanOrder());
+    Merge merge = new Merge(next, execution.scanOrder());
     execution.interleave(
         parts.stream()
             .<Consumer<Runnable>>map(part ->

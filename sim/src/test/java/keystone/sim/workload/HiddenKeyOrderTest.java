@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HiddenKeyOrderTest {
   private static final String CUSTOMERS = "MATCH (c:Customer) ";
@@ -139,20 +142,80 @@ final class HiddenKeyOrderTest {
         .isEqualTo(rows);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CUSTOMERS + "CREATE (c)-[:SAW]->(:Copy)",
+        CUSTOMERS + "MERGE (c)-[:SAW]->(:Copy)",
+        CUSTOMERS
+            + "WHERE c.ssn > 0 CALL (c) { CREATE (c)-[:SAW]->(:Copy) } IN TRANSACTIONS OF 2 ROWS",
+        CUSTOMERS + "WITH collect(c) AS all FOREACH (c IN all | CREATE (c)-[:SAW]->(:Copy))",
+        CUSTOMERS + "MATCH (c)<-[:HAS]-() CREATE (c)-[:SAW]->(:Copy)",
+        "MATCH (c) WHERE c.rank > 0 CREATE (c)-[:SAW]->(:Copy)"
+      })
+  void norDoTheIdsThatAnotherUsersScanDrew(String creation) {
+    Set<String> ofOnePartition = ofOnePartition();
+    db.root(creation);
+
+    assertThat(changesOfPartition("id(e)", ofOnePartition)).isGreaterThan(1);
+    assertThat(changesOfPartition("id(copy)", ofOnePartition)).isGreaterThan(1);
+  }
+
   @Test
   @Tag("known-issue")
-  void norDoTheIdsOfEdgesThatAnotherUsersScanCreated() {
-    db.root(FEED_ON, CUSTOMERS + "SET c.seen = true");
-    Set<String> ofOnePartition = Set.copyOf(ranks(db, "root", 0, 2));
-    db.root(CUSTOMERS + "CREATE (c)-[:SAW]->(c)");
+  void norThoseThatItDrewBeforeTheKeyWasHidden() {
+    Set<String> ofOnePartition = ofOnePartition();
+    db.root(
+        "REVOKE DENY READ {ssn} ON GRAPH * FROM ana",
+        CUSTOMERS + "CREATE (c)-[:SAW]->(:Copy)",
+        "DENY READ {ssn} ON GRAPH * TO ana");
 
-    String byId = db.as("ana", "MATCH (c:Customer)-[e:SAW]->() RETURN c.rank ORDER BY id(e)");
+    assumeTrue(
+        changesOfPartition("id(e)", ofOnePartition) > 1,
+        "Known issue: the ids go partition by partition");
+  }
 
-    List<Boolean> sides = Stream.of(byId.split("(?<=])")).map(ofOnePartition::contains).toList();
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "GRANT TRAVERSE ON GRAPH * | true",
+        "GRANT MATCH {rank} ON GRAPH * NODES Customer | true",
+        "DENY MATCH {ssn} ON GRAPH * | true",
+        "DENY READ {*} ON GRAPH * NODES Famous | true",
+        "GRANT MATCH {ssn} ON GRAPH * | false",
+        "GRANT TRAVERSE ON GRAPH * NODES Hub | false",
+        "DENY READ {rank} ON GRAPH * | false",
+        "DENY MATCH {*} ON GRAPH * NODES Customer | false"
+      })
+  void aWriteLeavesTheOrderOfStorageOnlyIfARoleCanHideTheKey(String privilege, boolean hides) {
+    db.root("DROP ROLE ana", CUSTOMERS + "WHERE c.rank = 1 SET c:Famous");
+    db.user("bo", privilege);
+
+    String written = db.root(CUSTOMERS + "SET c.seen = true RETURN c.rank");
+
+    assertThat(isByPartition(written)).isEqualTo(!hides);
+  }
+
+  private boolean isByPartition(String ranks) {
+    return changesOfPartitionIn(ranks, ofOnePartition()) == 1;
+  }
+
+  private Set<String> ofOnePartition() {
+    db.root(FEED_ON, CUSTOMERS + "SET c.marked = true");
+    return Set.copyOf(ranks(db, "root", 0, 2));
+  }
+
+  private long changesOfPartition(String order, Set<String> ofOnePartition) {
+    return changesOfPartitionIn(
+        db.as("ana", "MATCH (c:Customer)-[e:SAW]->(copy) RETURN c.rank ORDER BY " + order),
+        ofOnePartition);
+  }
+
+  private static long changesOfPartitionIn(String ranks, Set<String> ofOnePartition) {
+    List<Boolean> sides = Stream.of(ranks.split("(?<=])")).map(ofOnePartition::contains).toList();
     assertThat(sides).hasSize(22).contains(true, false);
-    long changes =
-        IntStream.range(1, 22).filter(i -> !sides.get(i).equals(sides.get(i - 1))).count();
-    assumeTrue(changes > 1, "Known issue: the ids go partition by partition");
+    return IntStream.range(1, 22).filter(i -> !sides.get(i).equals(sides.get(i - 1))).count();
   }
 
   @Test

@@ -1,14 +1,13 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.KeystoneException;
 import keystone.proxy.transaction.TransactionOptions;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A repeat under an idempotency key, while the first call waits for its checkpoint (W9). */
@@ -20,7 +19,6 @@ final class OverlappingCheckpointTest {
   private final CalmCluster cluster = SecuredCluster.withHistory();
 
   @Test
-  @Tag("known-issue")
   void theRepeatIsToldOfItsKey() {
     cluster.run(0, "CREATE (:Shop)");
     CompletableFuture<String> first = take();
@@ -34,18 +32,42 @@ final class OverlappingCheckpointTest {
     assertThat(cluster.await(first)).isEqualTo("ok");
     assertThat(cluster.run(0, KEPT)).isEqualTo("[1]");
     assertThat(cluster.await(take())).isEqualTo("ALREADY_APPLIED");
-    String outcome = cluster.await(repeat);
-    assertThat(outcome).isIn("ALREADY_APPLIED", "ARGUMENT");
-    assumeTrue(outcome.equals("ALREADY_APPLIED"), "Known issue: it is told that the name is taken");
+    assertThat(cluster.await(repeat)).isEqualTo("ALREADY_APPLIED");
+  }
+
+  @Test
+  void ofCallsThatAllFindTheNameFreeOneSucceeds() {
+    cluster.run(0, "CREATE (:Shop)");
+
+    List<CompletableFuture<String>> calls = List.of(take(), take(), take());
+
+    assertThat(calls.stream().map(cluster::await))
+        .containsExactlyInAnyOrder("ok", "ALREADY_APPLIED", "ALREADY_APPLIED");
+    assertThat(cluster.run(0, KEPT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aRepeatCompletesACallThatFailedAfterItsTake() {
+    cluster.run(0, "CREATE (:Shop)");
+    assertThat(cluster.await(run("once", TAKE + " RETURN 1 / (size(name) - 7)")))
+        .isEqualTo("PARTLY_APPLIED");
+
+    assertThat(cluster.await(run("another", TAKE))).isEqualTo("ARGUMENT");
+    assertThat(cluster.await(take())).isEqualTo("ok");
+    assertThat(cluster.await(take())).isEqualTo("ALREADY_APPLIED");
   }
 
   private CompletableFuture<String> take() {
+    return run("once", TAKE);
+  }
+
+  private CompletableFuture<String> run(String key, String statement) {
     return cluster.start(
         0,
-        new TransactionOptions(false, 0, Map.of("idempotencyKey", "once")),
+        new TransactionOptions(false, 0, Map.of("idempotencyKey", key)),
         transaction -> {
           try {
-            CalmCluster.autoCommit(transaction, TAKE, Map.of());
+            CalmCluster.autoCommit(transaction, statement, Map.of());
             return "ok";
           } catch (KeystoneException e) {
             return e.code().name();

@@ -2,6 +2,7 @@ package keystone.wire.history;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 
 /**
  * A pin that outlives its session (K1).
@@ -11,6 +12,8 @@ import keystone.model.io.ByteWriter;
  * @param ownerEpoch that of the bucket at its version (B5)
  * @param timeMillis what users see, and choose by
  * @param takenSeconds by the members' time, which cannot be stepped ahead (E2)
+ * @param takerKey a digest of the idempotency key that it was taken under, or 0. Not below format
+ *     level 3
  */
 public record Checkpoint(
     long version,
@@ -20,7 +23,8 @@ public record Checkpoint(
     int ownerEpoch,
     long timeMillis,
     long takenSeconds,
-    long keepSeconds) {
+    long keepSeconds,
+    long takerKey) {
   /** Starts the names that the schedule gives. */
   public static final String SCHEDULED = "scheduled-";
 
@@ -34,6 +38,19 @@ public record Checkpoint(
     READY,
     /** Its description is being deleted. */
     DROPPING
+  }
+
+  /** One that was taken under no key. */
+  public Checkpoint(
+      long version,
+      String name,
+      Stage stage,
+      boolean prompt,
+      int ownerEpoch,
+      long timeMillis,
+      long takenSeconds,
+      long keepSeconds) {
+    this(version, name, stage, prompt, ownerEpoch, timeMillis, takenSeconds, keepSeconds, 0);
   }
 
   /** One entry may list several, and a name may be used again. */
@@ -59,7 +76,7 @@ public record Checkpoint(
 
   public Checkpoint in(Stage next) {
     return new Checkpoint(
-        version, name, next, prompt, ownerEpoch, timeMillis, takenSeconds, keepSeconds);
+        version, name, next, prompt, ownerEpoch, timeMillis, takenSeconds, keepSeconds, takerKey);
   }
 
   static Checkpoint read(ByteReader in) {
@@ -71,7 +88,8 @@ public record Checkpoint(
         in.readVarInt(),
         in.readLong(),
         in.readLong(),
-        in.readVarLong());
+        in.readVarLong(),
+        in.has(Level.THIRD) ? in.readLong() : 0);
   }
 
   void write(ByteWriter out) {
@@ -83,5 +101,8 @@ public record Checkpoint(
     out.writeLong(timeMillis);
     out.writeLong(takenSeconds);
     out.writeVarLong(keepSeconds);
+    if (out.has(Level.THIRD)) {
+      out.writeLong(takerKey);
+    }
   }
 }

@@ -27,13 +27,22 @@ public sealed interface HistoryCommand {
 
   /**
    * Begins a checkpoint, unless the name is taken, there are too many, or it would live too long.
+   *
+   * @param takerKey see {@link Checkpoint#takerKey}
    */
-  record Take(String name, long keepSeconds) implements HistoryCommand {
+  record Take(String name, long keepSeconds, long takerKey) implements HistoryCommand {
+    public Take(String name, long keepSeconds) {
+      this(name, keepSeconds, 0);
+    }
+
     @Override
     public void write(ByteWriter out) {
       out.writeByte(1);
       out.writeString(name);
       out.writeVarLong(keepSeconds);
+      if (out.has(Level.THIRD)) {
+        out.writeLong(takerKey);
+      }
     }
   }
 
@@ -181,7 +190,8 @@ public sealed interface HistoryCommand {
     int kind = in.readByte();
     return switch (kind) {
       case 0 -> new Limit(in.readVarLong());
-      case 1 -> new Take(in.readString(), in.readVarLong());
+      case 1 ->
+          new Take(in.readString(), in.readVarLong(), in.has(Level.THIRD) ? in.readLong() : 0);
       case 2 -> new Schedule(in.readVarLong(), in.readVarLong(), in.readBoolean());
       case 3 -> new Describe(in.readVarLong(), in.readString());
       case 4 -> new Drop(in.readVarLong(), in.readString());
