@@ -17,6 +17,9 @@ final class Meters {
    */
   final Recorder versionNanos = new Recorder(2);
 
+  /** From a write's last prepare to its outcome, which includes that wait too. */
+  final Recorder commitNanos = new Recorder(2);
+
   final LongAdder commits = new LongAdder();
   final LongAdder aborts = new LongAdder();
   final LongAdder bytesFromLeader = new LongAdder();
@@ -29,7 +32,7 @@ final class Meters {
     Histogram versions = versionNanos.getIntervalHistogram();
     return String.format(
         Locale.ROOT,
-        "  a second: %,.0f versions, %,.0f commits, %,.0f ticks answered, %.1f MB from the leader; %d aborts in all%n  tick for a version: %s%n  tick for commits: %s%n  wait for a version: %s",
+        "  a second: %,.0f versions, %,.0f commits, %,.0f ticks answered, %.1f MB from the leader; %d aborts in all%n  tick for a version: %s%n  tick for commits: %s%n  wait for a version: %s%n  wait for a commit: %s",
         versions.getTotalCount() / seconds,
         commits.sumThenReset() / seconds,
         ticksAnswered.sumThenReset() / seconds,
@@ -37,7 +40,8 @@ final class Meters {
         aborts.sumThenReset(),
         describe(ticks),
         describe(work),
-        describe(versions));
+        describe(versions),
+        describe(commitNanos.getIntervalHistogram()));
   }
 
   private static String describe(Histogram nanos) {

@@ -3,7 +3,6 @@ package keystone.bench.control;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +25,9 @@ final class StandInProxy {
   private static final long STEP_NANOS = MICROSECONDS.toNanos(500);
   private static final long STORAGE_NANOS = MILLISECONDS.toNanos(2);
 
+  /** Otherwise commits would come in step with the ticks, and hide their wait for one. */
+  private static final long PREPARE_SPREAD_NANOS = MILLISECONDS.toNanos(12);
+
   /** Outcomes wait for company on their way to the replicas (W5), so they end out of order. */
   private static final long OUTCOME_SPREAD_NANOS = MILLISECONDS.toNanos(20);
 
@@ -41,7 +43,8 @@ final class StandInProxy {
   private final AtomicLong acknowledged;
   private final double readsPerSecond;
   private final double writesPerSecond;
-  private final ArrayDeque<Waiting> preparing = new ArrayDeque<>();
+  private final PriorityQueue<Waiting> preparing =
+      new PriorityQueue<>(Comparator.comparingLong(Waiting::dueNanos));
   private final PriorityQueue<Waiting> finishing =
       new PriorityQueue<>(Comparator.comparingLong(Waiting::dueNanos));
   private long nextArrivalNanos;
@@ -91,7 +94,7 @@ final class StandInProxy {
     while (!preparing.isEmpty() && preparing.peek().dueNanos - now <= 0) {
       Waiting write = preparing.remove();
       passOnPositions(write);
-      session.commit(write.id, 0, outcome -> decided(write, outcome));
+      session.commit(write.id, 0, outcome -> decided(write, now, outcome));
     }
     while (!finishing.isEmpty() && finishing.peek().dueNanos - now <= 0) {
       Waiting write = finishing.remove();
@@ -123,13 +126,13 @@ final class StandInProxy {
       sequence = 0;
     }
     if (writes) {
-
-      preparing.add(
-          new Waiting(now + STORAGE_NANOS, new TransactionId(sequenceSession, ++sequence)));
+      long delayNanos = STORAGE_NANOS + loop.random().nextLong(PREPARE_SPREAD_NANOS);
+      preparing.add(new Waiting(now + delayNanos, new TransactionId(sequenceSession, ++sequence)));
     }
   }
 
-  private void decided(Waiting write, CommitOutcome outcome) {
+  private void decided(Waiting write, long askedNanos, CommitOutcome outcome) {
+    meters.commitNanos.recordValue(loop.nowNanos() - askedNanos);
     if (outcome instanceof CommitOutcome.Committed(long version)) {
       if (version > acknowledged.get()) {
         acknowledged.accumulateAndGet(version, Math::max);
