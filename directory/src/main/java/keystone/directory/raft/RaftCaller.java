@@ -11,6 +11,8 @@ import com.google.protobuf.Message;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -43,6 +45,7 @@ final class RaftCaller implements Receiver {
   private final List<Network.Link> others;
   private final List<Feeding> feedings;
   private final AtomicLong lastNumber = new AtomicLong();
+  private final Queue<Runnable> queued = new ConcurrentLinkedQueue<>();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
   RaftCaller(Loop loop, Network network, List<Address> members, int self, LongSupplier clusterId) {
@@ -79,7 +82,7 @@ final class RaftCaller implements Receiver {
       throw new RemotingException("members do not exchange " + request.getClass().getSimpleName());
     }
 
-    loop.execute(() -> {
+    queued.add(() -> {
       Loop.Timer timer =
           loop.schedule(
               MILLISECONDS.toNanos(timeoutMillis),
@@ -87,6 +90,14 @@ final class RaftCaller implements Receiver {
       pending.put(call.number(), new Pending(member, request, callback, timer));
       links.get(member).send(call.from(clusterId.getAsLong()));
     });
+    loop.execute(this::sendQueued);
+  }
+
+  /** Call it on the loop, to have the calls that were made there leave in this turn. */
+  void sendQueued() {
+    for (Runnable send = queued.poll(); send != null; send = queued.poll()) {
+      send.run();
+    }
   }
 
   @Override

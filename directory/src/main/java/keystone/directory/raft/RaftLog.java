@@ -117,6 +117,7 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   public void append(byte[] entry, Completion done) {
     if (run != null && run.leads()) {
       run.append(entry, done);
+      caller.sendQueued();
     } else {
       loop.execute(() -> done.complete(false));
     }

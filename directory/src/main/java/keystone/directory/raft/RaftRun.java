@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter;
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -54,6 +53,7 @@ final class RaftRun extends StateMachineAdapter {
   private final ReplicatedLog.Machine machine;
   private final MemberFolder.Generation files;
   private final NodeImpl node;
+  private final Proposer proposer;
   private final RaftOptions raftOptions = new RaftOptions();
   private final Feeding feeding = new Feeding();
   private final StallWatch stalls = new StallWatch();
@@ -77,6 +77,7 @@ final class RaftRun extends StateMachineAdapter {
     this.machine = machine;
     this.files = files;
     node = new NodeImpl(group, self);
+    proposer = Proposer.of(group);
     snapshotEnd = files.snapshotEnd();
   }
 
@@ -122,7 +123,7 @@ final class RaftRun extends StateMachineAdapter {
 
   /** An empty entry is kept from the machine. */
   void append(byte[] entry, ReplicatedLog.Completion done) {
-    node.apply(new Task(ByteBuffer.wrap(entry), new Proposal(loop, done), leadingTerm));
+    proposer.propose(node, entry, new Proposal(loop, done), leadingTerm);
   }
 
   /** JRaft stores a new term before it votes, stands or follows in it. */
@@ -143,7 +144,8 @@ final class RaftRun extends StateMachineAdapter {
     NodeImpl server = started ? node : null;
     if (request instanceof RpcRequests.AppendEntriesRequest whole) {
       watchForStall(whole);
-      RpcRequests.AppendEntriesRequest append = CoveredAppends.trim(whole, snapshotEnd);
+      RpcRequests.AppendEntriesRequest append =
+          committingOnlyIfEmpty(CoveredAppends.trim(whole, snapshotEnd));
       RaftResponder.serve(
           loop,
           blocking,
@@ -169,6 +171,15 @@ final class RaftRun extends StateMachineAdapter {
             }
           });
     }
+  }
+
+  /**
+   * JRaft wakes its applying thread before it acknowledges entries, and nobody waits for a follower
+   * to apply them. So it learns of commits only from heartbeats.
+   */
+  private static RpcRequests.AppendEntriesRequest committingOnlyIfEmpty(
+      RpcRequests.AppendEntriesRequest append) {
+    return append.getEntriesCount() == 0 ? append : append.toBuilder().setCommittedIndex(0).build();
   }
 
   /** A new term would not help a member whose own disk is what holds it up. */
