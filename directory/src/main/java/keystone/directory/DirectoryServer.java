@@ -127,7 +127,8 @@ public final class DirectoryServer implements Server, Monitored {
 
   private static void listen(
       DirectorySettings settings, List<NettyLoop> loops, RaftLog log, DirectoryCore core) {
-    Receiver receiver = new Switch(log, core);
+    NettyLoop loop = loops.getFirst();
+    Receiver receiver = new Switch(log, new TicksFirst(loop, loop::nowNanos, core));
     List<NettyLoop> others = loops.subList(1, loops.size());
     if (others.isEmpty()) {
       NettyNetwork.listen(settings.listen(), settings::answersTo, loops, List.of(receiver));
@@ -136,9 +137,7 @@ public final class DirectoryServer implements Server, Monitored {
           settings.listen(),
           settings::answersTo,
           others,
-          others.stream()
-              .map(other -> new Relay(other, loops.getFirst(), receiver, core::tick))
-              .toList());
+          others.stream().map(other -> new Relay(other, loop, receiver, core::tick)).toList());
     }
   }
 

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import keystone.model.io.ByteReader;
-import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Packets;
@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves sockets on a loop of its own, for a receiver on another. With hundreds of clients the
  * system calls cost far more than the directory's logic, and this is how they use more cores. Each
- * direction crosses once a turn, as a batch.
+ * direction crosses once a turn, as a batch. While the receiver is far behind, messages are lost,
+ * as any may be, and their senders repeat them.
  */
 final class Relay implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
@@ -29,6 +30,7 @@ final class Relay implements Receiver {
   private final Crossing inward;
   private final Crossing outward;
   private final Map<Peer, RelayedPeer> relayed = new HashMap<>();
+  private boolean dropping;
 
   /** Ticks, which are most of the messages, are decoded here and given to a taker of their own. */
   Relay(Loop sockets, Loop core, Receiver receiver, BiConsumer<Peer, Tick> ticks) {
@@ -43,26 +45,28 @@ final class Relay implements Receiver {
   public void receive(Peer from, int tag, ByteReader body) {
     RelayedPeer peer = relayed.computeIfAbsent(from, RelayedPeer::new);
     peer.backlogBytes = from.backlogBytes();
-    if (tag == Tick.TAG) {
-      Tick tick = Tick.read(body);
-      inward.add(() -> ticks.accept(peer, tick));
+    if (inward.isFull()) {
+      if (!dropping) {
+        LOG.warn("Dropping messages, since this member is too far behind with them");
+      }
+      dropping = true;
       return;
     }
-    ByteReader copy = body.copyOfRest();
-    inward.add(() -> {
-      try {
-        receiver.receive(peer, tag, copy);
-      } catch (FormatException e) {
-        LOG.warn("Ignoring a message: {}", e.getMessage());
-      }
-    });
+    dropping &= !inward.isEmpty();
+    long weight = HeldMessage.weight(body);
+    if (tag == Tick.TAG) {
+      Tick tick = Tick.read(body);
+      inward.add(() -> ticks.accept(peer, tick), weight);
+    } else {
+      inward.add(new HeldMessage(receiver, peer, tag, body), weight);
+    }
   }
 
   @Override
   public void disconnected(Peer from) {
     Peer peer = relayed.remove(from);
     if (peer != null) {
-      inward.add(() -> receiver.disconnected(peer));
+      inward.add(() -> receiver.disconnected(peer), 0);
     }
   }
 
@@ -79,7 +83,7 @@ final class Relay implements Receiver {
     /** The directory's messages are immutable, so they can be encoded on the other loop. */
     @Override
     public void send(Message message) {
-      outward.add(() -> real.send(message));
+      outward.add(() -> real.send(message), 0);
     }
 
     @Override
@@ -96,22 +100,41 @@ final class Relay implements Receiver {
   private static final class Crossing {
     private final Loop from;
     private final Loop to;
+    private final AtomicLong crossingBytes = new AtomicLong();
     private List<Runnable> tasks = new ArrayList<>();
+    private long tasksBytes;
 
     Crossing(Loop from, Loop to) {
       this.from = from;
       this.to = to;
     }
 
-    void add(Runnable task) {
+    boolean isFull() {
+      return crossingBytes.get() + tasksBytes > HeldMessage.MAX_QUEUED_BYTES;
+    }
+
+    boolean isEmpty() {
+      return crossingBytes.get() + tasksBytes == 0;
+    }
+
+    void add(Runnable task, long bytes) {
       if (tasks.isEmpty()) {
-        from.atEndOfTurn(() -> {
-          List<Runnable> batch = tasks;
-          tasks = new ArrayList<>();
-          to.execute(() -> batch.forEach(Runnable::run));
-        });
+        from.atEndOfTurn(this::cross);
       }
       tasks.add(task);
+      tasksBytes += bytes;
+    }
+
+    private void cross() {
+      List<Runnable> batch = tasks;
+      long bytes = tasksBytes;
+      tasks = new ArrayList<>();
+      tasksBytes = 0;
+      crossingBytes.addAndGet(bytes);
+      to.execute(() -> {
+        batch.forEach(Runnable::run);
+        crossingBytes.addAndGet(-bytes);
+      });
     }
   }
 }

@@ -1,7 +1,6 @@
 package keystone.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import keystone.model.io.ByteReader;
@@ -10,11 +9,9 @@ import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Peer;
 import keystone.wire.directory.Heartbeat;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
+/** A member whose loop stands still, while other loops go on reading its sockets. */
 final class StalledMemberTest {
   private static final int MESSAGE_BYTES = 16 << 10;
   private static final int MESSAGES = 4_096;
@@ -41,9 +38,11 @@ final class StalledMemberTest {
     member.resume();
     simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(deliveredBytes).isPositive();
-    assumeTrue(
-        deliveredBytes < (long) MESSAGES * MESSAGE_BYTES,
-        "Known issue: it kept all " + deliveredBytes + " bytes of one connection in its heap");
+    assertThat(deliveredBytes).isBetween(1L, (long) MESSAGES * MESSAGE_BYTES / 4);
+
+    deliveredBytes = 0;
+    sockets.execute(() -> relay.receive(node, Heartbeat.TAG, new ByteReader(new byte[1])));
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(deliveredBytes).as("once it has caught up").isOne();
   }
 }
