@@ -1,6 +1,7 @@
 package keystone.directory.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -257,7 +258,13 @@ public final class NodeAgent {
 
   /** Reports a slow process, with the next heartbeat. */
   public void complain(NodeInfo about, Slowness slowness) {
-    complaints.add(new Complaint(about.id(), about.incarnation(), slowness));
+    complain(about, slowness, 0);
+  }
+
+  /** The same, of one that has left a request unanswered for this long (P10f). */
+  public void complain(NodeInfo about, Slowness slowness, long silentNanos) {
+    int millis = Math.clamp(NANOSECONDS.toMillis(silentNanos), 0, Integer.MAX_VALUE);
+    complaints.add(new Complaint(about.id(), about.incarnation(), slowness, millis));
   }
 
   /** Sends a heartbeat at the end of the turn. */

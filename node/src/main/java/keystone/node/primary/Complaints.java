@@ -102,7 +102,7 @@ final class Complaints {
       node.agent().complain(about, slowness);
     } else if (lastNanos == null || nowNanos - lastNanos >= Thresholds.WRITE_MARGIN_NANOS) {
       hurriedAtNanos.put(id, nowNanos);
-      node.agent().complain(about, slowness);
+      node.agent().complain(about, slowness, health.delayNanos());
       node.agent().beatSoon();
     }
   }

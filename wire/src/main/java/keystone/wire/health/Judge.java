@@ -27,10 +27,18 @@ public final class Judge {
    *
    * @param lapseNanos for how long it has been late without a break
    * @param patienceNanos as {@link #patienceNanos} gives it for the group
+   * @param silenceNanos the longest that it has been late with any one answer in this lapse
+   * @param silencePatienceNanos the patience with that, from the group's silences alone
    * @param habitNanos the time that it has recently lost in lapses that keep coming
    * @param usualLostNanos the most that three quarters of the group have recently lost
    */
-  public record Conduct(long lapseNanos, long patienceNanos, long habitNanos, long usualLostNanos) {
+  public record Conduct(
+      long lapseNanos,
+      long patienceNanos,
+      long silenceNanos,
+      long silencePatienceNanos,
+      long habitNanos,
+      long usualLostNanos) {
     /** Whether its lapses add up to a fault, however short each is. */
     public boolean isHabitual() {
       return habitNanos > Math.max(RECENT_NANOS / FEW, STANDING_OUT * usualLostNanos);

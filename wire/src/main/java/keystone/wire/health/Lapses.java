@@ -8,13 +8,16 @@ import static keystone.wire.health.Thresholds.WRITE_MARGIN_NANOS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import keystone.wire.health.Judge.Conduct;
 import keystone.wire.health.Thresholds.Remedy;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records when the peers of a group have been late, for the {@link Judge}. A <em>lapse</em> is a
- * run of such reports about one peer, with no break in it. For one loop.
+ * run of such reports about one peer, with no break in it. Its <em>silence</em> is the longest that
+ * the peer was late with any one answer. A healthy peer's long lapses are runs of short stalls, so
+ * one that has stopped stands out much sooner by its silence (P10f). For one loop.
  */
 public final class Lapses {
   /** Bounds the work of a review in a large group. */
@@ -23,14 +26,23 @@ public final class Lapses {
   /** For a report that stands whoever is benched, such as a peer's own admission. */
   public static final int NO_SOLE_WITNESS = -1;
 
-  private record Lapse(long firstNanos, long lastNanos, boolean typical, int soleWitness) {
+  private record Lapse(
+      long firstNanos, long lastNanos, long silenceNanos, boolean typical, int soleWitness) {
     Lapse until(long nowNanos, int witness) {
       return new Lapse(
-          firstNanos, nowNanos, typical, witness == soleWitness ? witness : NO_SOLE_WITNESS);
+          firstNanos,
+          nowNanos,
+          silenceNanos,
+          typical,
+          witness == soleWitness ? witness : NO_SOLE_WITNESS);
     }
 
     Lapse asUntypical() {
-      return new Lapse(firstNanos, lastNanos, false, soleWitness);
+      return new Lapse(firstNanos, lastNanos, silenceNanos, false, soleWitness);
+    }
+
+    Lapse silentFor(long nanos) {
+      return new Lapse(firstNanos, lastNanos, Math.max(silenceNanos, nanos), typical, soleWitness);
     }
 
     long lengthNanos() {
@@ -49,6 +61,7 @@ public final class Lapses {
   private @Nullable Long tookOverAtNanos;
   private long inheritedNanos;
   private long patienceNanos;
+  private long silencePatienceNanos;
   private long usualLostNanos;
 
   /** One peer's lapses. */
@@ -73,8 +86,13 @@ public final class Lapses {
       age(nowNanos);
       current =
           current == null
-              ? new Lapse(nowNanos, nowNanos, typical, witness)
+              ? new Lapse(nowNanos, nowNanos, 0, typical, witness)
               : current.until(nowNanos, witness);
+    }
+
+    /** Adds to the latest report how long the peer had owed one answer by then. */
+    public void noteSilence(long owedNanos) {
+      current = current == null ? null : current.silentFor(owedNanos - WRITE_MARGIN_NANOS);
     }
 
     /** Its present lapse is not ending by itself, so its length says nothing of others. */
@@ -88,8 +106,13 @@ public final class Lapses {
 
     /** What it says of the group is as of the last review. */
     public Conduct conduct(long nowNanos) {
-      long lapseNanos = current == null ? 0 : current.lengthNanos();
-      return new Conduct(lapseNanos, patienceNanos, habitNanos(nowNanos), usualLostNanos);
+      return new Conduct(
+          current == null ? 0 : current.lengthNanos(),
+          patienceNanos,
+          current == null ? 0 : current.silenceNanos,
+          silencePatienceNanos,
+          habitNanos(nowNanos),
+          usualLostNanos);
     }
 
     /** One long lapse is no habit, and a habit is over after a far longer gap than it has had. */
@@ -138,6 +161,7 @@ public final class Lapses {
     tookOverAtNanos = nowNanos;
     inheritedNanos = earlierPatienceNanos;
     patienceNanos = earlierPatienceNanos;
+    silencePatienceNanos = earlierPatienceNanos;
   }
 
   /** As of the last review. */
@@ -167,23 +191,26 @@ public final class Lapses {
         || (!samples.isEmpty() && nowNanos - samples.getFirst().lastNanos > remedy.memoryNanos())) {
       samples.removeFirst();
     }
-    patienceNanos =
-        Judge.patienceNanos(
-            remedy,
-            peers.size(),
-            samples.stream().mapToLong(Lapse::lengthNanos).sorted().toArray());
+    patienceNanos = patienceWith(Lapse::lengthNanos, nowNanos);
+    silencePatienceNanos = patienceWith(Lapse::silenceNanos, nowNanos);
     long[] lost = peers.stream().mapToLong(peer -> peer.lostNanos).sorted().toArray();
     usualLostNanos = lost.length == 0 ? 0 : lost[(lost.length - 1) * 3 / 4];
-    if (tookOverAtNanos != null) {
-      patienceNanos = Math.max(patienceNanos, newcomersPatienceNanos(nowNanos - tookOverAtNanos));
-    }
   }
 
-  private long newcomersPatienceNanos(long watchedNanos) {
+  private long patienceWith(ToLongFunction<Lapse> measure, long nowNanos) {
+    long learntNanos =
+        Judge.patienceNanos(
+            remedy, peers.size(), samples.stream().mapToLong(measure).sorted().toArray());
+    return tookOverAtNanos == null
+        ? learntNanos
+        : Math.max(learntNanos, newcomersPatienceNanos(learntNanos, nowNanos - tookOverAtNanos));
+  }
+
+  private long newcomersPatienceNanos(long learntNanos, long watchedNanos) {
     int lapsing =
         (int) peers.stream().filter(peer -> peer.ended.stream().anyMatch(Lapse::typical)).count();
     return Math.max(
         (long) (inheritedNanos * (1 - (double) watchedNanos / remedy.memoryNanos())),
-        Judge.earlyPatienceNanos(remedy, peers.size(), lapsing, patienceNanos, watchedNanos));
+        Judge.earlyPatienceNanos(remedy, peers.size(), lapsing, learntNanos, watchedNanos));
   }
 }

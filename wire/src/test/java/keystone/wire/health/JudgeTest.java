@@ -50,7 +50,7 @@ final class JudgeTest {
     for (int times : new int[] {1, 10}) {
       Evidence evidence =
           new Evidence(
-              new Conduct(nanos(lapseMillis), nanos(patienceMillis), habitNanos, 0),
+              new Conduct(nanos(lapseMillis), nanos(patienceMillis), 0, 0, habitNanos, 0),
               facts.contains("benched"),
               facts.contains("seconded"),
               !facts.contains("unused"),
