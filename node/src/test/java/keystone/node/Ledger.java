@@ -22,7 +22,10 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import java.util.function.Function;
+import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
@@ -148,10 +151,19 @@ final class Ledger {
 
   CompletableFuture<ReadReply> read(
       ReadVersion at, CopyId copy, VertexColumn vertices, Map<TransactionId, Long> verdicts) {
+    return read(at, copy, NodeInfo::readAddress, vertices, verdicts);
+  }
+
+  CompletableFuture<ReadReply> read(
+      ReadVersion at,
+      CopyId copy,
+      Function<NodeInfo, Address> address,
+      VertexColumn vertices,
+      Map<TransactionId, Long> verdicts) {
     int[] serials = new int[vertices.size()];
     Arrays.fill(serials, copy.serial());
     return client.read(
-        at.image().node(copy.node()).readAddress(),
+        address.apply(at.image().node(copy.node())),
         id ->
             new Read(
                 id,

@@ -267,6 +267,12 @@ final class SimCluster {
     }
   }
 
+  /** By its log, since a backup may not have applied all of that (P18). */
+  private static boolean hasUndecided(Copy copy) {
+    long from = copy.marks().latest(copy.log().lastIndex(), Long.MAX_VALUE).pendingFromIndex();
+    return !copy.log().undecided(from).isEmpty();
+  }
+
   private boolean isSettled() {
     ClusterImage image = image();
     return image.partitionCount() > 0
@@ -282,7 +288,7 @@ final class SimCluster {
         return false;
       }
       Copy copy = machine.node.replicas().get(placement.partition()).copy();
-      if (copy == null || copy.log().lastTerm() != placement.term() || !copy.pending().isEmpty()) {
+      if (copy == null || copy.log().lastTerm() != placement.term() || hasUndecided(copy)) {
         return false;
       }
       ends.add(copy.log().lastIndex());

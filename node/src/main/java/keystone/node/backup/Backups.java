@@ -14,7 +14,7 @@ import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.AppendReply.Status;
 
 /**
- * Takes primaries' appends, for backups and joiners alike (P1, P4). Records are applied at once,
+ * Takes primaries' appends, for backups and joiners alike (P1, P4). Records are logged at once,
  * and acknowledged when they are durable. Call it on the node's loop only.
  */
 public final class Backups {
@@ -78,8 +78,7 @@ public final class Backups {
     int sum = 0;
     for (int i = 0; i < entries.size(); i++) {
       Replica replica = node.replicas().find(entries.get(i).partition());
-      Copy copy = replica == null ? null : replica.copy();
-      sum += copy == null ? 0 : copy.touch();
+      sum += replica == null ? 0 : replica.touch();
     }
     touched[0] += sum;
   }
@@ -128,7 +127,7 @@ public final class Backups {
           replica.truncateAfter(index - 1);
         }
         int start = records.start();
-        replica.append(entry.bytes(), start, entry.offset() + entry.length() - start);
+        replica.follow(entry.bytes(), start, entry.offset() + entry.length() - start);
         return log.lastIndex();
       }
     }

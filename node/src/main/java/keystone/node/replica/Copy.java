@@ -23,13 +23,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's log, and the data that replaying it gives.
  *
- * <p>Prepares and outcomes take effect as soon as they are logged. Truncation aborts the prepares
- * that it drops, and leaves the outcomes in effect, since those are final (P4). A manifest takes
+ * <p>Prepares and outcomes take effect when the copy {@linkplain #catchUp catches up} with its log,
+ * which a backup may put off (P18). Truncation aborts the prepares that it drops, and leaves the
+ * outcomes in effect, since those are final (P4). A manifest takes
  * effect only once it is replicated, so truncation never has to bring back what a flush let go.
  */
 public final class Copy {
   /** A primary's list of commits takes 30 bytes for two records, and one copy in three has one. */
   private static final long COMMIT_BYTES_PER_RECORD = 5;
+
+  /** About what a byte of the log comes to take in the memory table. */
+  static final int TABLE_BYTES_PER_LOG_BYTE = 2;
 
   private final Partition data;
   private final SequencedMap<TransactionId, Pending> pending = new LinkedHashMap<>();
@@ -40,6 +44,7 @@ public final class Copy {
   private long replicatedIndex;
   private long importVersion;
   private long commitVersion;
+  private long deferredVersion;
   private @Nullable TransactionId lastCommit;
 
   /** A transaction that is logged, with no outcome yet. */
@@ -99,7 +104,7 @@ public final class Copy {
     return marks;
   }
 
-  /** No commit in the log has a higher version. */
+  /** No commit that has been applied has a higher version. */
   public long commitVersion() {
     return commitVersion;
   }
@@ -173,12 +178,15 @@ public final class Copy {
   }
 
   long newestVersion() {
-    return Math.max(commitVersion, latestManifest().version());
+    return Math.max(Math.max(commitVersion, deferredVersion), latestManifest().version());
   }
 
-  /** What a flush would free of the heap. */
+  /** What a flush would free of the heap, once the whole log has been applied. */
   public long memoryBytes() {
-    return log.memoryBytes() + COMMIT_BYTES_PER_RECORD * log.recordsOnHeap() + data.memoryBytes();
+    return log.memoryBytes()
+        + COMMIT_BYTES_PER_RECORD * log.recordsOnHeap()
+        + data.memoryBytes()
+        + (long) TABLE_BYTES_PER_LOG_BYTE * log.bytesAfter(appliedIndex);
   }
 
   long swappedBytes() {
@@ -192,12 +200,32 @@ public final class Copy {
 
   /** Plans to swap out what can no longer change (F8). All of it is let go by the next flush. */
   List<SwapOut> swapOut() {
+    catchUp();
     return List.of(log.swapOut(replicatedIndex), data.swapOut());
   }
 
-  /** Loads what the next record will touch. The result means nothing. */
-  public int touch() {
-    return log.touchTail() + data.view().memory().touchTail() + pending.size();
+  /** Loads what applying the next record will touch. The result means nothing. */
+  int touch() {
+    return data.view().memory().touchTail() + pending.size();
+  }
+
+  /** Looks over newly logged records, and returns whether applying them can be put off (P18). */
+  boolean mayDefer(Records records) {
+    while (records.next()) {
+      if (records.kind() == RecordKind.MANIFEST) {
+        return false;
+      }
+      if (records.kind() == RecordKind.OUTCOME) {
+        ByteReader body = records.body();
+        TransactionId.read(body);
+        deferredVersion = Math.max(deferredVersion, body.readVarLong());
+      }
+    }
+    return true;
+  }
+
+  void catchUp() {
+    catchUp(Integer.MAX_VALUE);
   }
 
   /** Applies about so many bytes more of the log, and returns whether that was all of it. */
@@ -234,6 +262,7 @@ public final class Copy {
    * whole.
    */
   boolean install(LoggedManifest logged) {
+    catchUp();
     long version = logged.manifest.version();
     boolean cuts = version > data.manifest().version() || marks.isEmpty();
     data.install(logged.manifest);
@@ -253,6 +282,7 @@ public final class Copy {
 
   /** Drops the records after an index, none of which is replicated (P4). */
   void truncateAfter(long index) {
+    catchUp();
     log.truncateAfter(index);
     appliedIndex = index;
     marks.keepBetween(0, index);

@@ -1,5 +1,7 @@
 package keystone.node.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import keystone.directory.client.NodeAgent;
 import keystone.model.TransactionId;
@@ -7,6 +9,7 @@ import keystone.model.change.Change;
 import keystone.model.io.ByteWriter;
 import keystone.node.log.LogEntries;
 import keystone.node.log.PartitionLog;
+import keystone.node.log.Records;
 import keystone.store.partition.Partition;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * they tell anyone. Call it on the node's loop, unless a method says otherwise.
  */
 public final class Replica {
+  /** A backup defers no more of its log than this, which takes about 0.1 ms to apply (P18). */
+  private static final int MAX_DEFERRED_BYTES = 4 << 10;
+
   private final Replicas node;
   private final int partition;
   private long promisedEpoch;
@@ -32,22 +38,74 @@ public final class Replica {
   private int flushableBytes;
   private boolean hasUninstalled;
   private boolean led;
+  // A backup decides afresh for each stretch of its log whether to defer.
+  private int stretchBytes;
+  private boolean readInLastStretch;
   private int reads;
   private volatile boolean readsAnnounced;
   private volatile @Nullable Served served;
 
   /** Read as one, so that a serial is never paired with another copy's data (R2). */
-  private record Served(int serial, Partition data) {}
+  public static final class Served {
+    private final int serial;
+    private final Partition data;
+    private volatile boolean behind;
+    private volatile boolean readInStretch;
+
+    private Served(int serial, Partition data) {
+      this.serial = serial;
+      this.data = data;
+    }
+
+    public Partition data() {
+      return data;
+    }
+
+    /** If so, a read that has just come must wait for a {@link Replica#catchUp} (P18). */
+    public boolean isBehind() {
+      return behind;
+    }
+
+    /** A store would take the object out of the readers' caches, even if it changed nothing. */
+    private void setBehind(boolean isBehind) {
+      if (behind != isBehind) {
+        behind = isBehind;
+      }
+    }
+  }
 
   Replica(Replicas node, int partition) {
     this.node = node;
     this.partition = partition;
   }
 
-  /** The data of the copy with this serial, if that is the one held now. Any thread may call. */
-  public @Nullable Partition served(int askedSerial) {
+  /** The copy with this serial, if that is the one held now. Any thread may call. */
+  public @Nullable Served forRead(int askedSerial) {
     Served current = served;
-    return current != null && current.serial == askedSerial ? current.data : null;
+    if (current == null || current.serial != askedSerial) {
+      return null;
+    }
+    if (!current.readInStretch) {
+      current.readInStretch = true;
+    }
+    return current;
+  }
+
+  /** The data of the copy with this serial, with its whole log applied, if that is held now. */
+  public @Nullable Partition served(int askedSerial) {
+    if (copy == null || serial != askedSerial) {
+      return null;
+    }
+    catchUp();
+    return copy.data();
+  }
+
+  /** Applies any records that have been deferred (P18). */
+  public void catchUp() {
+    Served current = served;
+    if (current != null && current.behind) {
+      apply(current);
+    }
   }
 
   /** The copy's data, if the placement has it in its in-sync set. */
@@ -167,6 +225,7 @@ public final class Replica {
   }
 
   public void takeSerial(int newSerial) {
+    catchUp();
     serial = newSerial;
     publish();
   }
@@ -193,8 +252,49 @@ public final class Replica {
   /** Logs and applies encoded records. */
   public void append(byte[] bytes, int offset, int length) {
     log(bytes, offset, length);
-    heldCopy().catchUp(Integer.MAX_VALUE);
+    heldCopy().catchUp();
     account();
+  }
+
+  /**
+   * Logs a primary's records. Unless the copy is being read, it applies many at once later, which
+   * is much cheaper than a few at a time among other partitions' (P18).
+   */
+  public void follow(byte[] bytes, int offset, int length) {
+    Served current = requireNonNull(served);
+    log(bytes, offset, length);
+    stretchBytes += length;
+    if (stretchBytes > MAX_DEFERRED_BYTES
+        || !heldCopy().mayDefer(new Records(bytes, offset, length))) {
+      stretchBytes = 0;
+      readInLastStretch = current.readInStretch;
+      current.readInStretch = false;
+      apply(current);
+    } else if (isBeingRead(current)) {
+      apply(current);
+    } else {
+      current.setBehind(true);
+      accountForDeferred(length);
+    }
+  }
+
+  /** Loads what {@link #follow} will touch. The result means nothing. */
+  public int touch() {
+    Served current = served;
+    if (copy == null || current == null) {
+      return 0;
+    }
+    return copy.log().touchTail() + (isBeingRead(current) ? copy.touch() : 0);
+  }
+
+  private void apply(Served current) {
+    heldCopy().catchUp();
+    current.setBehind(false);
+    account();
+  }
+
+  private boolean isBeingRead(Served current) {
+    return readInLastStretch || current.readInStretch;
   }
 
   /** Logs and applies a prepare record that the caller has already decoded. */
@@ -247,7 +347,7 @@ public final class Replica {
 
   private void replace(@Nullable Copy next) {
     if (next != null) {
-      next.catchUp(Integer.MAX_VALUE);
+      next.catchUp();
     }
     Copy old = copy;
     copy = next;
@@ -273,6 +373,16 @@ public final class Replica {
 
   private void publish() {
     served = copy == null ? null : new Served(serial, copy.data());
+  }
+
+  /** As {@link #account} would, without the cache misses of asking the copy. */
+  private void accountForDeferred(int length) {
+    node.addToTotals(this, -1);
+    memoryBytes += (1L + Copy.TABLE_BYTES_PER_LOG_BYTE) * length;
+    logBytes += length;
+    flushableBytes += length;
+    node.addToTotals(this, 1);
+    node.changed(this);
   }
 
   void account() {
