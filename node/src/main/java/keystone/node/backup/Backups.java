@@ -14,8 +14,8 @@ import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.AppendReply.Status;
 
 /**
- * Takes primaries' appends, for backups and joiners alike (P1, P4). Records are logged at once,
- * and acknowledged when they are durable. Call it on the node's loop only.
+ * Takes primaries' appends, for backups and joiners alike (P1, P4). Records are logged at once, and
+ * acknowledged when they are durable. Call it on the node's loop only.
  */
 public final class Backups {
   private final NodeParts node;

@@ -3,6 +3,7 @@ package keystone.node.primary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Network;
@@ -32,6 +33,7 @@ final class PeerNode {
   private final int incarnation;
   private final long process;
   private final Runnable onWaiting;
+  private final Alarm nextRound;
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final List<Append.Entry> batch = new ArrayList<>();
 
@@ -39,7 +41,13 @@ final class PeerNode {
   private boolean wanted;
 
   private boolean urgent;
+  private int urgentTurns;
   private long lastNumber;
+
+  // The unanswered batch for which the next one waits, or 0, and for how long at most (P19).
+  private long awaitedNumber;
+  private long awaitedUntilNanos;
+
   private long logEnd;
   private boolean inTouch;
   private int pollsSinceFirstBatch = -1;
@@ -58,7 +66,9 @@ final class PeerNode {
       PeerHealth health,
       int incarnation,
       long process,
-      Runnable onWaiting) {
+      Runnable onWaiting,
+      Alarm nextRound) {
+    this.nextRound = nextRound;
     this.onWaiting = onWaiting;
     this.loop = loop;
     this.link = link;
@@ -120,6 +130,7 @@ final class PeerNode {
 
   void lineUp(Primary primary, Follower follower, boolean isUrgent) {
     urgent |= isUrgent;
+    urgentTurns += isUrgent ? 1 : 0;
     if (!follower.linedUp) {
       follower.linedUp = true;
       line.add(new Turn(primary, follower));
@@ -131,16 +142,28 @@ final class PeerNode {
     return wanted || !line.isEmpty();
   }
 
-  /** Sends all that waits, unless the link is congested. Returns whether a client waits for it. */
+  /**
+   * Sends all that waits, unless the link is congested or it is held for a moment. Returns whether
+   * a client waits for what leaves now or after that moment.
+   */
   boolean sendIfRoom() {
     if (!hasWaiting() || isCongested()) {
       return false;
+    }
+    if (awaitedNumber != 0 && !wanted && loop.nowNanos() - awaitedUntilNanos < 0) {
+      nextRound.setNoLaterThan(awaitedUntilNanos);
+      return urgent;
     }
     boolean wasUrgent = urgent;
     do {
       sendBatch();
     } while (!line.isEmpty() && !isCongested());
     urgent &= hasWaiting();
+    // A paced peer syncs once in a period, and answers just after. More batches would only cost
+    // packets, unless prepares are too few to share one.
+    awaitedNumber = urgentTurns > 1 ? lastNumber : 0;
+    awaitedUntilNanos = loop.nowNanos() + loop.pacer().periodNanos();
+    urgentTurns = 0;
     return wasUrgent;
   }
 
@@ -178,6 +201,7 @@ final class PeerNode {
 
   void heard(AppendReply reply) {
     inTouch = true;
+    awaitedNumber = reply.number() >= awaitedNumber ? 0 : awaitedNumber;
     unansweredPolls = 0;
     health.answered(reply.number(), loop.nowNanos());
     flushAboveBytes = reply.flushAboveBytes();

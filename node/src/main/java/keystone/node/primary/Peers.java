@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
 import keystone.wire.Receiver;
@@ -20,13 +21,15 @@ final class Peers {
   private final Network network;
   private final HealthMonitor monitor;
   private final Receiver replies;
+  private final Alarm nextRound;
   private final List<PeerNode> byNode = new ArrayList<>();
   private final Long2IntMap byProcess = new Long2IntOpenHashMap();
 
   /** Those with something to be sent, which are a few however wide the cluster. */
   private final BitSet waiting = new BitSet();
 
-  Peers(Loop loop, Network network, HealthMonitor monitor, Receiver replies) {
+  Peers(Loop loop, Network network, HealthMonitor monitor, Receiver replies, Runnable round) {
+    this.nextRound = new Alarm(loop, round);
     this.monitor = monitor;
     this.loop = loop;
     this.network = network;
@@ -90,6 +93,7 @@ final class Peers {
         monitor.add(node.profile().zone()),
         node.incarnation(),
         node.process(),
-        () -> waiting.set(node.id()));
+        () -> waiting.set(node.id()),
+        nextRound);
   }
 }

@@ -66,7 +66,8 @@ public final class Primaries {
     this.agent = agent;
     this.complaints = new Complaints(this, parts);
     this.agenda = parts.replicas().agendas().add("replication", this::dueAt);
-    this.peers = new Peers(parts.loop(), network, complaints.monitor(), this::receive);
+    this.peers =
+        new Peers(parts.loop(), network, complaints.monitor(), this::receive, this::requestRound);
   }
 
   /** The primary for a partition, if this node is it. Any number may be asked for. */

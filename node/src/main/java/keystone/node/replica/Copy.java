@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Prepares and outcomes take effect when the copy {@linkplain #catchUp catches up} with its log,
  * which a backup may put off (P18). Truncation aborts the prepares that it drops, and leaves the
- * outcomes in effect, since those are final (P4). A manifest takes
- * effect only once it is replicated, so truncation never has to bring back what a flush let go.
+ * outcomes in effect, since those are final (P4). A manifest takes effect only once it is
+ * replicated, so truncation never has to bring back what a flush let go.
  */
 public final class Copy {
   /** A primary's list of commits takes 30 bytes for two records, and one copy in three has one. */
