@@ -184,6 +184,8 @@ product as it is now.
 | [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
 | [two-billion](two-billion.md) | Two billion vertices on 96 machines |
+| [wide-switches](wide-switches.md) | Ten settings in turns on 48 machines: relays lose, and speculative reads pay |
+| [any-two](any-two.md) | Why a write still waits for all three copies |
 | [half-cause](half-cause.md) | Why that graph was ten times slower: the leader's loop |
 | [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |
 | [check-of-sign-on-and-rights](check-of-sign-on-and-rights.md) | An independent check of sign-on, the audit log and rights |
@@ -210,6 +212,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [one-connection-in-step.patch](one-connection-in-step.patch) | See its entry | A common beat for a proxy's loops | [one-connection](one-connection.md) |
 | [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
 | [wide-tail.patch](wide-tail.patch) | `80b78e60` | Switches that turn while a cluster serves, and a timer for each stage | [wide-tail](wide-tail.md) |
+| [wide-switches.patch](wide-switches.patch) | `61458d70` | Settings that take turns by the wall clock, and latencies by setting | [wide-switches](wide-switches.md) |
 | [wide-causes.patch](wide-causes.patch) | `18ada371` | Switches for hedging, sockets and priorities, and a log of stalls | [wide-causes](wide-causes.md) |
 | [packet-gaps-switches.patch](packet-gaps-switches.patch), [group-commit.patch](group-commit.patch) | See its entry | Switches for the gaps, and commits that wait for each other | [packet-gaps](packet-gaps.md) |
 | [fewer-raft-wake-ups.patch](fewer-raft-wake-ups.patch) | `18ada371` | Fewer hand-offs in Raft | [directory-cost](directory-cost.md) |

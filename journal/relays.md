@@ -1,5 +1,7 @@
 # Relays for groups of nodes
 
+**Relays have been deleted,** since they [lost on real machines](wide-switches.md). This entry is from before that.
+
 Unless marked, figures come from `keystone simulate --packets`, with seed 1, over half a simulated second. It runs the real code, but only packets and syncs take time.
 A packet takes 27.5 µs at each end, one at a time, which is what [was measured](scaling-out.md#the-machines) on tunnelled machines. **Relays have not been run between real machines**,
 since none could be had. All the evidence that they pay is simulated.

@@ -10,3 +10,51 @@ The shape is the wide one: 48 storage machines, 24 proxies and 3 members of 4 co
 1. Do traversals hold, and writes? What share of slow writes' time is spent waiting for a primary or the slower backup? That decides whether a write should be able to pass any one copy.
 2. What do relays, speculative reads, hedges, benching, the period, the gap between packets and a proxy's `io-` threads each gain or cost? They take turns in one cluster.
 3. Where does the CPU of a proxy, a node and the leader go at this load?
+
+## The run
+
+It ran 61458d70 with [switches](wide-switches.patch) that follow the wall clock, and the seed 52291. Ten settings took turns of 6 s, five times over, and the first
+second of a turn is left out. The cluster was held for 16 minutes, and cost 91 core-hours. No request was refused, and no answer was wrong in 6.5 million.
+
+**The hosts were very crowded.** They withheld 19% of the storage machines' time, and 56% on the worst. The floor's p99 was 144 ms before loading and 87 at the end.
+
+Two mistakes limit what the run can say.
+
+- It was to begin with a minute of the product as it is. The switches' file reached the servers before that minute, so there is none.
+- The cycle had a fixed order and took exactly a minute, so anything on the hosts that recurs each minute falls on the same settings. Stolen time does follow the turns.
+  That may also be our own machines crowding each other. Shuffle the order next time. Compare a row with its neighbours, and treat under 15% as noise.
+
+Each figure is the median turn's median second. All but the first and sixth rows forbid relays.
+
+| Setting, in the cycle's order | Traversals' p50, p99, ms | Writes' p50, p99 | Stolen from nodes, % | Cores of proxies and nodes | Their packets a traversal |
+|---|---|---|---|---|---|
+| As it is | 28, 103 | 42, 126 | 18 | 37.6 | 28.8 |
+| No speculative reads (four turns) | 41, 144 | 51, 134 | 18 | 36.0 | 28.3 |
+| Each loop has its own connections | 32, 138 | 63, 166 | 22 | 39.8 | 32.4 |
+| A hedge's margin is 25 ms | 39, 119 | 63, 176 | 23 | 36.1 | 28.1 |
+| Nothing else | 32, 128 | 56, 159 | 22 | 38.6 | 27.9 |
+| Always through relays | 39, 111 | 58, 155 | 19 | 41.2 | 31.1 |
+| A period of 1.2 ms | 22, 108 | 41, 124 | 19 | 42.6 | 30.0 |
+| No hedges | 26, 104 | 42, 115 | 17 | 35.5 | 28.5 |
+| No benching | 25, 97 | 43, 134 | 16 | 36.1 | 29.1 |
+| Own connections, 1.2 ms, no gap, and a margin of 25 ms | 22, 88 | 41, 134 | 16 | 40.6 | 33.3 |
+
+## The answers
+
+1. **50 ms did not hold, and could not.** Over the four minutes with all settings mixed, the p99s were 135 and 184 ms. The product's own turns gave 98 and 136, which is 1.1 and 1.6
+   times the lower floor. Slow writes spent 14 to 16% of their time reaching the primary, and 17 to 20% on the slower backup. The commit took 22 to 33%.
+   [That is not enough](any-two.md) to change the replication.
+2. | Mechanism | Verdict |
+   |---|---|
+   | Relays | **Deleted.** They add 7 ms or more to the median, a tenth to the packets and 7% to the CPU. They moved a quarter of the proxies' packets to the nodes, and did nothing for the p99 that was not noise. They [lost with 36 proxies](wide-tail.md) too, and won only with 12 whose networks were full, where more proxies did better |
+   | Speculative reads | Kept. They save a round trip, about 10 ms of the median here |
+   | `io-` threads | Kept. Without them there are a seventh more packets, and no less latency |
+   | A shorter period | Not taken. It takes 6 ms off the median, nothing off the p99, and costs an eighth more CPU |
+   | Hedges | Kept, though the usual second is no better for them. Without them one turn in five had a p99 of 224 ms |
+   | Benching | It happened about once a second. Without it the usual second was a little better, and one turn had writes at 344 ms. It is needed, but less often |
+
+   Slow traversals spent 61% of their time in trips, and 12% in their proxy's stalls. Their median was the floor's. So on such hosts little is left that the product controls.
+3. A traversal cost 1,230 µs on the nodes, 740 on the proxies, 100 in the blob service and 64 in the directory. Sending to sockets was 18% of a core loop, and receiving 8%. The nodes took
+   520 MB a second from the bucket, of which cold reads were 87. The optimizing compiler was still busy 75 s into the load, with a fifth of the samples in both roles.
+
+The relays' code is in [a patch](relays.patch). The simulator's 192 nodes with dear packets stay within their limit without it.

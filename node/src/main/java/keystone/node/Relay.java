@@ -1,19 +1,14 @@
 package keystone.node;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
-import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
-import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
@@ -23,36 +18,25 @@ import keystone.wire.storage.Relayed;
 import keystone.wire.storage.StorageTags;
 
 /**
- * Carries writes between a proxy and a primary that it cannot reach (R10), and short reads and
- * writes between a proxy and the nodes of a group (R12). It keeps only the way back, and may drop
- * anything: the proxy sends again. For one loop.
+ * Carries writes between a proxy and a primary that it cannot reach (R10). It also carries reads,
+ * which only proxies of level 2 send this way. It keeps only the way back, and may drop anything:
+ * the proxy sends again. For one loop.
  */
 final class Relay {
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
-
-  /** Answers come from many nodes, and go back together at most this often, or once a period. */
-  private static final long GATHER_NANOS = MILLISECONDS.toNanos(1);
 
   private final Loop loop;
   private final Network network;
   private final Supplier<ClusterImage> image;
   private final Map<Ends, Route> routes = new HashMap<>();
 
-  private final List<Answer> gathered = new ArrayList<>();
-  private final Alarm returning;
-  private long returnedAtNanos;
-
   private record Ends(Peer proxy, Address node) {}
-
-  private record Answer(Peer proxy, Message message) {}
 
   Relay(Loop loop, Network network, Supplier<ClusterImage> image) {
     this.loop = loop;
     this.network = new FlowControl(loop, network).networkOf(loop);
     this.image = image;
-    returning = new Alarm(loop, this::returnAnswers);
-    returnedAtNanos = loop.nowNanos();
   }
 
   /** Takes the body of a {@link Relayed}. */
@@ -76,12 +60,6 @@ final class Relay {
     }
   }
 
-  private void returnAnswers() {
-    returnedAtNanos = loop.nowNanos();
-    gathered.forEach(answer -> answer.proxy.send(answer.message));
-    gathered.clear();
-  }
-
   private final class Route implements Receiver {
     private final Ends ends;
     private final Network.Link link;
@@ -95,11 +73,7 @@ final class Relay {
 
     @Override
     public void receive(Peer from, int tag, ByteReader body) {
-      if (gathered.isEmpty()) {
-        long gapNanos = loop.pacer().periodAfter(returnedAtNanos) - returnedAtNanos;
-        returning.setNoLaterThan(returnedAtNanos + Math.max(gapNanos, GATHER_NANOS));
-      }
-      gathered.add(new Answer(ends.proxy, Relayed.Encoded.of(tag, body)));
+      ends.proxy.send(Relayed.Encoded.of(tag, body));
     }
 
     private void closeIfIdle() {

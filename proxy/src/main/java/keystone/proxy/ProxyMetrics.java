@@ -95,7 +95,6 @@ final class ProxyMetrics {
             reads.earlyRechecked())
         .counter("proxy_reads_refused", "Answers that refused some target.", reads.refused())
         .counter("proxy_reads_hedged", "Requests also sent to another replica.", reads.hedged())
-        .counter("proxy_reads_relayed", "Requests sent through a relay.", reads.relayed())
         .counter("proxy_cold_reads", "Ranges that nodes fetched to answer.", reads.coldReads())
         .counter(
             "proxy_cold_reads_wasted", "Those for a query that failed.", reads.wastedColdReads());

@@ -102,7 +102,6 @@ public final class ProxyServer implements Server, Monitored {
             new Workers(planners),
             new Workers(hashers),
             !settings.listen().isLoopback());
-    core.relays().setMode(settings.relays());
     for (int i = 0; i < Math.ceilDiv(loops.size(), LOOPS_PER_IO_THREAD); i++) {
       ioLoops.add(new NettyLoop("io-" + i));
     }

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import keystone.proxy.access.Origins;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,6 @@ public record ProxySettings(
     int threads,
     TransactionLimits limits,
     int silenceSeconds,
-    RelayChoice.Mode relays,
     @Nullable Certificate certificate,
     Set<String> allowedOrigins) {
   /**

@@ -4,7 +4,6 @@ import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import keystone.proxy.read.RelayChoice;
 import keystone.sim.latency.Latencies;
 import keystone.sim.latency.Trial;
 import keystone.sim.latency.Trouble;
@@ -71,9 +70,6 @@ public final class Main implements Callable<Integer> {
       names = "--trouble",
       description = "With --packets or --noise, what befalls one node: ${COMPLETION-CANDIDATES}.")
   private Trouble trouble = Trouble.NONE;
-
-  @Option(names = "--relays", description = "With --packets: ${COMPLETION-CANDIDATES}.")
-  private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
 
   @Spec private CommandSpec spec;
 
@@ -142,8 +138,7 @@ public final class Main implements Callable<Integer> {
     }
     Census.Result result =
         Census.of(
-            new Census.Plan(
-                firstSeed, census[0], census[1], census[2], census[3], relays, CENSUS_MILLIS),
+            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS),
             trouble);
     PrintWriter out = spec.commandLine().getOut();
     out.println("For one traversal and its share of writes:");

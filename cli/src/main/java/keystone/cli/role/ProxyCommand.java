@@ -12,7 +12,6 @@ import keystone.model.VertexId;
 import keystone.monitor.page.StatusPage;
 import keystone.proxy.ProxyServer;
 import keystone.proxy.ProxySettings;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.query.QueryEngine;
 import keystone.runtime.Loop;
@@ -87,16 +86,6 @@ public final class ProxyCommand implements Callable<Integer> {
           "The most statements that each thread runs at once (default: ${DEFAULT-VALUE}).")
   private int runningPerLoop = TransactionLimits.DEFAULT.runningPerLoop();
 
-  // "always" cut the p99 from 43 to 32 ms at 192 simulated nodes, but raised it from 16 to 31 ms at
-  // 48, so neither fixed choice is the default. Choose "always" or "never" once the right way is
-  // known, to be rid of the trials that "auto" makes. See journal/relays.md.
-  @Option(
-      names = "--relays",
-      paramLabel = "WHEN",
-      description =
-          "Whether reads and writes go through one node of each group, which saves packets and costs time: auto (default), always or never.")
-  private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
-
   // Protects clients' passwords and data. Off because it needs a certificate that clients trust.
   // Turn it on when clients are on other machines. With --tls too it costs 6 to 10% more CPU; alone
   // it was not measured. See journal/tls.md.
@@ -154,7 +143,6 @@ public final class ProxyCommand implements Callable<Integer> {
             threads,
             new TransactionLimits(memoryBytes, timeout.toMillis(), runningPerLoop),
             (int) silence.toSeconds(),
-            relays,
             certificate == null || key == null
                 ? Security.boltCertificates().map(ProxyCommand::certificateIn).orElse(null)
                 : new ProxySettings.Certificate(certificate, key),

@@ -1,6 +1,5 @@
 package keystone.proxy.commit;
 
-import keystone.wire.Peer;
 import keystone.wire.storage.ForPrimary;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,6 @@ final class Participant {
 
   /** How often the link to that primary had broken by then. */
   int linkBreaks;
-
-  /** The way through a group's relay that the message last took, if any (R12). */
-  @Nullable Peer groupRelay;
 
   Participant(int partition) {
     this.partition = partition;

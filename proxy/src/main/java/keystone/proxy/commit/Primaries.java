@@ -9,7 +9,6 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.commit.CoreLinks.CoreLink;
 import keystone.wire.Message;
-import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.health.HedgeBudget;
@@ -21,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets one loop's prepares and outcomes to whichever node is each partition's primary by now. They
  * are idempotent, so any doubt is settled by sending again. While the way to a primary is silent,
- * they go through one of its backups (R10). A first try may go with the reads, through the relay of
- * the primary's group (R12).
+ * they go through one of its backups (R10).
  */
 final class Primaries {
   private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(250);
@@ -38,16 +36,11 @@ final class Primaries {
   /** With this much unsent, a message waits here, since an overfull connection is dropped. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
-  /** More than this would hold up the reads that take the same relay. */
-  private static final long SHARED_BYTES = 32 << 10;
-
   private final DirectoryAccess directory;
   private final CoreLinks links;
-  private final GroupRelays groups;
   private final HedgeBudget hedges = new HedgeBudget();
 
-  Primaries(CoreLinks links, DirectoryAccess directory, GroupRelays groups) {
-    this.groups = groups;
+  Primaries(CoreLinks links, DirectoryAccess directory) {
     this.links = links;
     this.directory = directory;
   }
@@ -76,9 +69,7 @@ final class Primaries {
     }
     if (routing.term(participant.partition) != participant.term
         || (broke && ageNanos > AFTER_BREAK_NANOS)
-        || (participant.onlyRelayed && !link.health.isLate())
-        || (participant.groupRelay != null
-            && !participant.groupRelay.equals(groupRelay(participant, routing, link)))) {
+        || (participant.onlyRelayed && !link.health.isLate())) {
       transmit(participant, routing, link, nowNanos);
     } else if (ageNanos > participant.resendAfterNanos
         && link.peer.backlogBytes() < BACKLOG_BYTES) {
@@ -99,7 +90,6 @@ final class Primaries {
     participant.linkBreaks = link.breaks;
     participant.relayed = false;
     participant.onlyRelayed = false;
-    participant.groupRelay = null;
     Message message = addressed(participant, routing);
     if (message == null) {
       return;
@@ -117,24 +107,12 @@ final class Primaries {
       return;
     }
     boolean routine = participant.resendAfterNanos == FIRST_RESEND_NANOS && !link.health.isLate();
-    Peer relay = routine ? groupRelay(participant, routing, link) : null;
-    Peer way = link.peer;
-    Message sent = message;
-    if (relay != null && relay.backlogBytes() + bytesOf(message) < SHARED_BYTES) {
-      way = relay;
-      participant.groupRelay = relay;
-      sent = new Relayed(routing.primaryNode(participant.partition), message);
-    }
     if (routine && message instanceof Outcome) {
-      way.sendLazily(sent);
+      link.peer.sendLazily(message);
     } else {
-      way.send(sent);
+      link.peer.send(message);
       link.expectAnswer(nowNanos);
     }
-  }
-
-  private @Nullable Peer groupRelay(Participant participant, Routing routing, CoreLink link) {
-    return groups.relayTo(routing.node(routing.primaryNode(participant.partition)), link);
   }
 
   /** Sends the message through a backup of its partition, and returns whether one would do. */

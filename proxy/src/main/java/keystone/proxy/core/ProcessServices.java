@@ -9,7 +9,6 @@ import keystone.proxy.commit.Contention;
 import keystone.proxy.locate.RecentValues;
 import keystone.proxy.management.Activity;
 import keystone.proxy.outliers.OutlierFilters;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Planning;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.waiting.Workers;
@@ -22,7 +21,6 @@ record ProcessServices(
     Contention contention,
     OutlierFilters outliers,
     RecentValues values,
-    RelayChoice relays,
     MemoryBudget memory,
     TeamLedger teams,
     Activity activity,

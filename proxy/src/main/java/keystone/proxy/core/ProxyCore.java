@@ -14,7 +14,6 @@ import keystone.proxy.commit.Contention;
 import keystone.proxy.locate.RecentValues;
 import keystone.proxy.management.Activity;
 import keystone.proxy.outliers.OutlierFilters;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Planning;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.waiting.Workers;
@@ -94,7 +93,6 @@ public final class ProxyCore {
             new Contention(),
             outliers,
             values,
-            new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub)),
             new Activity(home, new OtherProxies(hub)),
@@ -131,10 +129,6 @@ public final class ProxyCore {
 
   public OutlierFilters outliers() {
     return shared.outliers();
-  }
-
-  public RelayChoice relays() {
-    return shared.relays();
   }
 
   public MemoryBudget memory() {

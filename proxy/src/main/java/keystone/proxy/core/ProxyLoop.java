@@ -67,12 +67,10 @@ public final class ProxyLoop implements Database {
     this.loop = loop;
     this.process = process;
     DirectoryAccess directory = new DirectoryAccess(loop, process.hub());
-    reads =
-        new ReadRouter(loop, network, process.hub()::routing, process.relays(), process.values());
+    reads = new ReadRouter(loop, network, process.hub()::routing, process.values());
     refresher = new Refresher(network, directory, process.values());
     sharing = new FilterSharing(loop, network, directory);
-    committer =
-        new Committer(loop, network, directory, reads::relayTo, process.limits().roundBytes());
+    committer = new Committer(loop, network, directory, process.limits().roundBytes());
     ArchiveLinks archive = new ArchiveLinks(loop, network, directory, process.memory());
     graph =
         new GraphServices(

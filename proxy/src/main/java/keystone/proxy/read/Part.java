@@ -3,7 +3,6 @@ package keystone.proxy.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import keystone.wire.storage.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +40,6 @@ final class Part {
 
   /** The way that its request took. */
   ReadLink.Way way;
-
-  /** The relay that its request took, if any. */
-  Relays.@Nullable Relay relay;
-
-  /** Kept to be sent again, should that relay fail. */
-  @Nullable Read relayedRequest;
 
   /** How long it may take on a node that is alive, before it is hedged. */
   long patienceNanos;

@@ -13,7 +13,6 @@ public final class ReadCounts {
   long earlyRechecked;
   long refused;
   long hedged;
-  long relayed;
   long coldReads;
   long wastedColdReads;
   long workNanos;
@@ -54,10 +53,6 @@ public final class ReadCounts {
   /** Requests that were also sent to other replicas. */
   public long hedged() {
     return hedged;
-  }
-
-  public long relayed() {
-    return relayed;
   }
 
   /** Ranges that nodes fetched for the answers that they sent. */

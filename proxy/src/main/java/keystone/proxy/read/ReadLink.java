@@ -6,6 +6,7 @@ import keystone.wire.Network;
 import keystone.wire.Receiver;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.health.PeerHealth;
+import keystone.wire.storage.Read;
 
 /**
  * One loop's two ways to one storage process, and what it knows of that node. Short reads take the
@@ -15,6 +16,12 @@ import keystone.wire.health.PeerHealth;
 final class ReadLink {
   /** With this much unsent, a large write is using the connection to the core address. */
   private static final long CROWDED_BYTES = 256 << 10;
+
+  /**
+   * A read with more targets, or more items in its filters' lists, is worth a packet and a thread
+   * of its own.
+   */
+  private static final int MAX_SHORT_ITEMS = 256;
 
   final NodeInfo node;
   final PeerHealth health;
@@ -27,9 +34,6 @@ final class ReadLink {
   /** Requests that will leave together at the end of this turn. */
   int batched;
 
-  /** Until then it is asked through no relay. */
-  long directUntilNanos;
-
   boolean resident = true;
 
   /** The node has just started, and said with its last answer that its caches are still filling. */
@@ -40,7 +44,6 @@ final class ReadLink {
 
   /** One connection. The node takes requests in order only within one. */
   final class Way {
-    final Receiver receiver;
     final Network.Link peer;
 
     // What the node has said since its last answer.
@@ -53,8 +56,7 @@ final class ReadLink {
     private long settled;
 
     private Way(Network network, Address address, Function<Way, Receiver> receivers) {
-      receiver = receivers.apply(this);
-      peer = network.connect(address, receiver);
+      peer = network.connect(address, receivers.apply(this));
     }
 
     ReadLink link() {
@@ -87,6 +89,17 @@ final class ReadLink {
     this.health = health;
     core = new Way(network, node.coreAddress(), receivers);
     reads = new Way(network, node.readAddress(), receivers);
+  }
+
+  Way wayFor(Part part, Read request) {
+    boolean isShort =
+        !part.continues
+            && part.within.length == 0
+            && !request.background()
+            && !request.spec().isScan()
+            && request.ownChanges().isEmpty()
+            && request.serials().length + request.spec().comparedItems() <= MAX_SHORT_ITEMS;
+    return isShort ? forShortReads() : reads;
   }
 
   Way forShortReads() {

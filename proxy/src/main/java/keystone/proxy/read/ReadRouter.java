@@ -1,6 +1,5 @@
 package keystone.proxy.read;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,9 +17,6 @@ import keystone.proxy.locate.RecentValues;
 import keystone.proxy.waiting.Sweeper;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
-import keystone.wire.Peer;
-import keystone.wire.Receiver;
-import keystone.wire.directory.NodeInfo;
 import keystone.wire.health.HedgeBudget;
 import keystone.wire.locate.Locate;
 import keystone.wire.storage.CancelRead;
@@ -41,7 +37,6 @@ public final class ReadRouter {
   private final Loop loop;
   private final Supplier<Routing> routing;
   private final ReadLinks links;
-  private final ReadPaths paths;
   private final ReplicaChooser chooser;
   private final Locators locators;
   private final Sweeper sweeper;
@@ -52,17 +47,10 @@ public final class ReadRouter {
   private final OverloadWaits overloadWaits = new OverloadWaits();
   private boolean hedgingPlanned;
 
-  public ReadRouter(
-      Loop loop,
-      Network network,
-      Supplier<Routing> routing,
-      RelayChoice relays,
-      RecentValues recent) {
+  public ReadRouter(Loop loop, Network network, Supplier<Routing> routing, RecentValues recent) {
     this.loop = loop;
     this.routing = routing;
     this.links = new ReadLinks(loop, network, new Replies());
-    this.paths =
-        new ReadPaths(loop, network, routing, links.monitor(), relays, this::leaveFailedRelays);
     this.chooser = new ReplicaChooser(links, standbys);
     this.locators = new Locators(loop, links, routing, recent);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
@@ -92,15 +80,6 @@ public final class ReadRouter {
             new Hop(scan, ReadInput.NONE, List.of(), routing.get().partitionCount(), true));
     read.start(from, to);
     return read;
-  }
-
-  /**
-   * The relay that short reads for a node take now, or null (R12). It takes {@link
-   * keystone.wire.storage.Relayed} messages, and does not report its own failures.
-   */
-  public @Nullable Peer relayTo(NodeInfo node, Receiver answers) {
-    Relays.Relay relay = paths.isRelayed() ? paths.relayFor(links.to(node), loop.nowNanos()) : null;
-    return relay == null ? null : relay.wayFor(answers);
   }
 
   public ReadCounts counts() {
@@ -168,14 +147,15 @@ public final class ReadRouter {
     inFlight.put(part.requestId, part);
     standbys.add(part.share.detoured);
     links.countRequest(part.share.link);
-    paths.send(part, request, nowNanos);
-    counts.relayed += part.relay == null ? 0 : 1;
+    part.way = part.share.link.wayFor(part, request);
+    part.way.peer.send(request);
+    part.way.sent(part.requestId, nowNanos);
     sweeper.ensureRunning();
   }
 
   void cancel(Part part) {
     if (!part.share.link.health.isBroken()) {
-      ReadPaths.follow(part, new CancelRead(part.requestId));
+      part.way.peer.send(new CancelRead(part.requestId));
     }
     forget(part);
   }
@@ -196,19 +176,6 @@ public final class ReadRouter {
         hedgeOldestFirst(loop.nowNanos());
       });
     }
-  }
-
-  /** The nodes behind such a relay owe nothing for what it holds, which is sent another way. */
-  private void leaveFailedRelays() {
-    List<Part> stranded =
-        inFlight.values().stream()
-            .filter(part ->
-                part.relay != null && (!part.relay.health.isHealthy() || part.relay.isBypassed()))
-            .sorted(Comparator.comparingLong(part -> part.requestId))
-            .toList();
-    stranded.forEach(part -> part.share.link.forgive());
-    stranded.forEach(
-        part -> paths.send(part, requireNonNull(part.relayedRequest), loop.nowNanos()));
   }
 
   private boolean sweep() {
@@ -237,7 +204,6 @@ public final class ReadRouter {
       boolean stuck = !part.share.link.health.isHealthy() && !part.isLastResort();
       if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
         due.add(part);
-        ReadPaths.noteLate(part, nowNanos);
       }
     }
     due.sort(Comparator.comparingLong(part -> part.requestId));

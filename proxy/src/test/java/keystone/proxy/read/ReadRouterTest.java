@@ -457,13 +457,7 @@ class ReadRouterTest {
       snapshot = new Snapshot(new ReadVersion(9, 2, image, known), 0, 0, new AtomicLong());
       Routing routing = new RoutingUpdates().at(image);
       proxy = simulation.newProcess("proxy");
-      router =
-          new ReadRouter(
-              proxy,
-              proxy,
-              () -> routing,
-              new RelayChoice(() -> 0, proxy.nowNanos()),
-              new RecentValues());
+      router = new ReadRouter(proxy, proxy, () -> routing, new RecentValues());
     }
 
     long readsAtReadAddresses() {

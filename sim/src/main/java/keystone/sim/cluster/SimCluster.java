@@ -34,7 +34,6 @@ import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.core.ProxyCore;
 import keystone.proxy.core.ProxyLoop;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Loop;
@@ -76,9 +75,6 @@ public final class SimCluster {
   /** Under faults, one proxy sends a change or two in each round, so that parts meet them too. */
   private static final String PROXY_OF_SMALL_ROUNDS = "proxy-1";
 
-  /** Under faults, this one reads through relays, however few the nodes. */
-  private static final String PROXY_OF_RELAYS = "proxy-1";
-
   private static final long SMALL_ROUND_BYTES = 150;
   private static final long BLOB_DELAY_NANOS = MILLISECONDS.toNanos(60);
   private static final long DISK_CACHE_BYTES = 64 << 10;
@@ -103,7 +99,6 @@ public final class SimCluster {
   private double blobErrorRate;
   private int proxyLoops = 1;
   private UnaryOperator<BlobStore> bucketView = UnaryOperator.identity();
-  private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
   private BiFunction<BlobStore, Loop, Store> stores =
       (bucket, loop) -> new Store(bucket, storeSettings(), loop);
 
@@ -220,11 +215,6 @@ public final class SimCluster {
   /** Gives each proxy that starts from now on this many proxyLoops, which share its connections. */
   public void setLoopsPerProxy(int count) {
     proxyLoops = count;
-  }
-
-  /** For the proxies that start from now on. */
-  public void setRelays(RelayChoice.Mode mode) {
-    relays = mode;
   }
 
   public void setBlobErrorRate(double rate) {
@@ -433,8 +423,6 @@ public final class SimCluster {
             : TransactionLimits.DEFAULT;
     ProxyCore core =
         new ProxyCore(process, process, directory, new Address(process.name(), 1), limits);
-    boolean insists = machine.name().equals(PROXY_OF_RELAYS) && !scenario.faults().isEmpty();
-    core.relays().setMode(insists ? RelayChoice.Mode.ALWAYS : relays);
     machine.onStop(() -> core.handOver(() -> true));
     Network network = process.newBatchingNetwork();
     List<ProxyLoop> made =

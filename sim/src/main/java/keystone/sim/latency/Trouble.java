@@ -22,7 +22,7 @@ public enum Trouble {
   ZONE_CUT,
   /** One proxy cannot reach it, while every other process can. */
   PROXY_CUT,
-  /** It cannot reach the other nodes of its zone, which only a relay would notice. */
+  /** It cannot reach the other nodes of its zone. */
   NEIGHBOURS_CUT,
   /** It and a node of another zone. */
   TWO_STUTTER,

@@ -19,7 +19,6 @@ import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.read.ReadCounts;
-import keystone.proxy.read.RelayChoice;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.sim.Scenario;
@@ -72,13 +71,7 @@ public final class Census {
    * @param packetMicros what a packet costs its two ends together
    */
   public record Plan(
-      long seed,
-      int nodes,
-      int partitions,
-      int proxies,
-      int packetMicros,
-      RelayChoice.Mode relays,
-      int millis) {}
+      long seed, int nodes, int partitions, int proxies, int packetMicros, int millis) {}
 
   /**
    * What a census found.
@@ -105,7 +98,6 @@ public final class Census {
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.setStores(Census::overfullStore);
-    cluster.setRelays(plan.relays);
     cluster.setLoopsPerProxy(LANES_A_PROXY);
   }
 
@@ -210,7 +202,6 @@ public final class Census {
       ReadCounts reads = ((ProxyLoop) proxy.database()).readCounts();
       counts.merge("reads", sign * (double) reads.requests(), Double::sum);
       counts.merge("reads: hedged", sign * (double) reads.hedged(), Double::sum);
-      counts.merge("reads: relayed", sign * (double) reads.relayed(), Double::sum);
     }
   }
 

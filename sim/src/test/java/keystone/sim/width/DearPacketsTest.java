@@ -2,7 +2,6 @@ package keystone.sim.width;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import keystone.proxy.read.RelayChoice.Mode;
 import keystone.sim.latency.Trouble;
 import org.junit.jupiter.api.Test;
 
@@ -10,8 +9,7 @@ import org.junit.jupiter.api.Test;
 final class DearPacketsTest {
   @Test
   void batchesGrowUntilTheProxiesKeepUp() {
-    Census.Result result =
-        Census.of(new Census.Plan(1, 192, 768, 16, 55, Mode.AUTO, 200), Trouble.NONE);
+    Census.Result result = Census.of(new Census.Plan(1, 192, 768, 16, 55, 200), Trouble.NONE);
 
     assertThat(result.counts()).containsKey("packets: proxy to storage");
     assertThat(result.traversals().failures()).isZero();

@@ -6,7 +6,7 @@ import keystone.wire.Message;
 
 /**
  * Asks a node to pass a write or a short read on to another's core address, and the answer back
- * (R10, R12).
+ * (R10).
  *
  * <pre>
  * relayed = node:varint tag:byte body
