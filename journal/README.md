@@ -213,6 +213,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
 | [wide-tail.patch](wide-tail.patch) | `80b78e60` | Switches that turn while a cluster serves, and a timer for each stage | [wide-tail](wide-tail.md) |
 | [wide-switches.patch](wide-switches.patch) | `61458d70` | Settings that take turns by the wall clock, and latencies by setting | [wide-switches](wide-switches.md) |
+| [relays.patch](relays.patch) | `28688f41` | Reads and writes through one node of each group | [relays](relays.md) |
 | [wide-causes.patch](wide-causes.patch) | `18ada371` | Switches for hedging, sockets and priorities, and a log of stalls | [wide-causes](wide-causes.md) |
 | [packet-gaps-switches.patch](packet-gaps-switches.patch), [group-commit.patch](group-commit.patch) | See its entry | Switches for the gaps, and commits that wait for each other | [packet-gaps](packet-gaps.md) |
 | [fewer-raft-wake-ups.patch](fewer-raft-wake-ups.patch) | `18ada371` | Fewer hand-offs in Raft | [directory-cost](directory-cost.md) |
