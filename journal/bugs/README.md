@@ -404,3 +404,5 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A check of the remaining rows on real processes](031-check-of-the-remaining-rows.md)
 - [A check of the fixes of planning, idempotency keys, own writes and unchecked constraints](031-check-of-transactions.md)
 - [Changes of other labels starved a constraint's build](031-starved-constraint-builds.md)
+- [Ids told the order of hidden keys](040-ids-told-the-order-of-hidden-keys.md)
+- [A repeat found its own checkpoint](040-a-repeat-found-its-own-checkpoint.md)

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import keystone.proxy.ProxyServer;
 import keystone.proxy.ProxySettings;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.wire.Address;
 import keystone.wire.netty.Security;
@@ -191,7 +190,6 @@ class SignInTest {
             1,
             TransactionLimits.DEFAULT,
             ProxySettings.DEFAULT_SILENCE_SECONDS,
-            RelayChoice.Mode.AUTO,
             new ProxySettings.Certificate(
                 files.resolve(Security.CERTIFICATE_FILE), files.resolve(Security.KEY_FILE)),
             Set.of());
