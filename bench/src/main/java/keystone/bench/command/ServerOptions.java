@@ -142,6 +142,12 @@ final class ServerOptions {
       description = "PostgreSQL's programs (default: installs 18 with micromamba).")
   @Nullable Path postgresPrograms;
 
+  @Option(
+      names = "--standbys",
+      paramLabel = "N",
+      description = "PostgreSQL's synchronous standbys, on the same cores (default: none).")
+  int standbys;
+
   int partitions() {
     return partitions == 0 ? DEFAULT_PARTITIONS : partitions;
   }
@@ -162,6 +168,9 @@ final class ServerOptions {
     }
     if (attach.isEmpty() && (signIn.user != null || certificates != null)) {
       throw new IllegalArgumentException("--user and --certificates need --attach");
+    }
+    if (standbys < 0) {
+      throw new IllegalArgumentException("--standbys must not be negative");
     }
     if (threads < 0 || connections < 0) {
       throw new IllegalArgumentException("--load-threads and --connections must be positive");
@@ -193,7 +202,8 @@ final class ServerOptions {
               postgresPrograms == null ? PostgresServer.install() : postgresPrograms,
               data,
               serverCores,
-              peerMemoryMib);
+              peerMemoryMib,
+              standbys);
     };
   }
 

@@ -6,7 +6,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import keystone.bench.graph.GraphCsv;
 import keystone.bench.host.Cores;
@@ -14,12 +17,11 @@ import keystone.bench.host.Folders;
 import keystone.bench.host.Programs;
 import keystone.bench.load.Endpoint;
 import keystone.bench.workload.Statement;
-import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL on loopback, with the graph in four tables and a covering index for each direction of
- * each edge type. Commits are durable. It refuses to run as root, so root runs it as {@code
- * nobody}.
+ * each edge type. Commits are durable, on every standby too. Queries go to the primary. It refuses
+ * to run as root, so root runs it as {@code nobody}.
  */
 public final class PostgresServer implements Target {
   private static final String TABLES =
@@ -45,27 +47,34 @@ public final class PostgresServer implements Target {
       work_mem=16MB maintenance_work_mem=1GB max_parallel_maintenance_workers=4
       jit=off max_parallel_workers_per_gather=0 plan_cache_mode=force_generic_plan
       random_page_cost=1.1 enable_bitmapscan=off enable_memoize=off
-      wal_level=minimal max_wal_senders=0 wal_buffers=64MB min_wal_size=2GB max_wal_size=16GB
+      wal_buffers=64MB min_wal_size=2GB max_wal_size=16GB
       autovacuum_naptime=5 autovacuum_vacuum_insert_scale_factor=0
       autovacuum_vacuum_insert_threshold=20000
       checkpoint_timeout=30min track_activities=off update_process_title=off
       """;
 
+  private static final String PRIMARY = "data";
+
   private final Path programs;
   private final Path folder;
   private final Cores cores;
   private final int memoryMib;
+  private final int standbys;
   private final InetSocketAddress address = Programs.freeLoopbackAddress();
-  private @Nullable Process process;
+
+  /** By the name of its folder, with the primary first. */
+  private final SequencedMap<String, Process> running = new LinkedHashMap<>();
 
   /**
    * {@code programs} is the folder that holds {@code postgres}, {@code initdb} and {@code psql}.
    */
-  public PostgresServer(Path programs, Path folder, Cores cores, int memoryMib) throws IOException {
+  public PostgresServer(Path programs, Path folder, Cores cores, int memoryMib, int standbys)
+      throws IOException {
     this.programs = programs.toAbsolutePath();
     this.folder = folder.toAbsolutePath();
     this.cores = cores;
     this.memoryMib = memoryMib;
+    this.standbys = standbys;
   }
 
   /** Installs PostgreSQL 18 from conda-forge into the build folder, and returns its programs. */
@@ -92,6 +101,7 @@ public final class PostgresServer implements Target {
     Programs.run(
         server(
             "initdb",
+            PRIMARY,
             List.of("-U", "postgres", "-A", "trust", "--no-locale", "--no-data-checksums")));
     start();
   }
@@ -126,41 +136,65 @@ public final class PostgresServer implements Target {
 
   @Override
   public long storedBytes() {
-    return Folders.bytes(folder.resolve("data/base"));
+    return Folders.bytes(folder.resolve(PRIMARY).resolve("base"));
   }
 
   @Override
   public Endpoint endpoint(List<Statement> statements) throws IOException {
     sql("CREATE EXTENSION IF NOT EXISTS pg_prewarm");
     sql("SELECT sum(pg_prewarm(oid)) FROM pg_class WHERE relnamespace = 'public'::regnamespace");
+    // Returns once the standbys have replayed the load, which would otherwise take measured time.
+    sql("SET synchronous_commit = remote_apply; SELECT pg_logical_emit_message(true, '', '')");
     return Product.POSTGRES.endpoint(List.of(address), statements);
   }
 
   @Override
   public List<ServerProcess> processes() {
-    return process == null
-        ? List.of()
-        : Stream.concat(Stream.of(process.toHandle()), process.descendants())
-            .map(handle -> new ServerProcess("postgres", "postgres", false, handle))
-            .toList();
+    List<ServerProcess> all = new ArrayList<>();
+    running.forEach((name, process) -> {
+      String role = name.equals(PRIMARY) ? "postgres" : "standby";
+      Stream.concat(Stream.of(process.toHandle()), process.descendants())
+          .forEach(handle -> all.add(new ServerProcess(role, role, false, handle)));
+    });
+    return all;
   }
 
   @Override
   public void close() throws IOException {
-    if (process != null && process.isAlive()) {
-      Programs.run(server("pg_ctl", List.of("stop", "--mode=fast")));
+    for (Map.Entry<String, Process> each : running.entrySet()) {
+      if (each.getValue().isAlive()) {
+        Programs.run(server("pg_ctl", each.getKey(), List.of("stop", "--mode=fast")));
+      }
     }
   }
 
   private void start() throws IOException {
-    List<String> flags = new ArrayList<>(List.of("-p", "" + address.getPort()));
-    flags.add("--shared_buffers=" + memoryMib + "MB");
+    serve(
+        PRIMARY,
+        address,
+        standbys == 0
+            ? List.of("--wal_level=minimal", "--max_wal_senders=0")
+            : List.of("--synchronous_standby_names=FIRST " + standbys + " (*)"));
+    for (int i = 1; i <= standbys; i++) {
+      String name = "standby" + i;
+      if (!Files.exists(folder.resolve(name))) {
+        List<String> flags =
+            List.of("-d", uri(address), "-R", "--checkpoint=fast", "--create-slot", "-S", name);
+        Programs.run(server("pg_basebackup", name, flags));
+      }
+      serve(name, Programs.freeLoopbackAddress(), List.of("--primary_conninfo=" + uri(address)));
+    }
+  }
+
+  private void serve(String name, InetSocketAddress at, List<String> ownFlags) throws IOException {
+    List<String> flags = new ArrayList<>(ownFlags);
+    flags.addAll(List.of("-p", "" + at.getPort(), "--shared_buffers=" + memoryMib + "MB"));
     for (String setting : SETTINGS.strip().split("\\s+", -1)) {
       flags.add("--" + setting);
     }
-    process =
-        Programs.serve(
-            server("postgres", flags), folder.resolve("server.log"), () -> sql("SELECT 1"));
+    Path log = folder.resolve(name + ".log");
+    running.put(
+        name, Programs.serve(server("postgres", name, flags), log, () -> sql(at, "SELECT 1")));
   }
 
   private void sqlInParallel(List<String> commands) throws IOException {
@@ -180,16 +214,23 @@ public final class PostgresServer implements Target {
 
   /** Runs one command through {@code psql}. */
   public void sql(String command) throws IOException {
-    String uri = "postgresql://postgres@127.0.0.1:" + address.getPort();
-    Programs.run(cores.confine(List.of(programs + "/psql", "-Xq", "-c", command, uri)));
+    sql(address, command);
   }
 
-  private ProcessBuilder server(String program, List<String> flags) {
+  private void sql(InetSocketAddress at, String command) throws IOException {
+    Programs.run(cores.confine(List.of(programs + "/psql", "-Xq", "-c", command, uri(at))));
+  }
+
+  private static String uri(InetSocketAddress at) {
+    return "postgresql://postgres@127.0.0.1:" + at.getPort();
+  }
+
+  private ProcessBuilder server(String program, String name, List<String> flags) {
     List<String> command = new ArrayList<>();
     if (isRoot()) {
       command.addAll(List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"));
     }
-    command.addAll(List.of(programs.resolve(program).toString(), "-D", folder + "/data"));
+    command.addAll(List.of(programs.resolve(program).toString(), "-D", folder + "/" + name));
     command.addAll(flags);
     return new ProcessBuilder(cores.confine(command)).directory(folder.toFile());
   }
