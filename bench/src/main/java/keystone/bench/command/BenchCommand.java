@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       WorkloadCommand.Churning.class,
       SoakCommand.class,
       StormCommand.class,
+      ColdCommand.class,
       TeamsCommand.InMemory.class,
       TeamsCommand.Tiered.class,
       OverloadCommand.OfFraud.class,

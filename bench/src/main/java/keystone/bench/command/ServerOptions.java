@@ -148,6 +148,9 @@ final class ServerOptions {
       description = "PostgreSQL's synchronous standbys, on the same cores (default: none).")
   int standbys;
 
+  /** Then a graph without locality has a cold stream too. */
+  boolean hasHotSet;
+
   int partitions() {
     return partitions == 0 ? DEFAULT_PARTITIONS : partitions;
   }
@@ -208,14 +211,14 @@ final class ServerOptions {
   }
 
   /** Load that has no cores of its own takes a thread for every four that it shares. */
-  Runner.Settings loadSettings(Product product, boolean hasColdStream) {
+  Runner.Settings loadSettings(Product product, boolean locality) {
     int spare = loadCores.equals(Cores.ANY) ? loadCores.count() / 4 : loadCores.count();
     return new Runner.Settings(
         loadCores,
         threads > 0 ? threads : Math.clamp(spare, 1, MAX_DEFAULT_THREADS),
         connections > 0 ? connections : product.connections(serverCores.count()),
         !unchecked,
-        hasColdStream && product == Product.KEYSTONE,
+        (locality || hasHotSet) && product == Product.KEYSTONE,
         leastBusy,
         new Fleet.Place(
             generator,

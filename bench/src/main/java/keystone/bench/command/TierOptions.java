@@ -35,6 +35,12 @@ final class TierOptions {
   boolean noDiskCache;
 
   @Option(
+      names = "--disk-percent",
+      paramLabel = "N",
+      description = "Give all nodes together this share of the graph's size as disk cache.")
+  double diskPercent;
+
+  @Option(
       names = "--blob-mib",
       paramLabel = "N",
       description =
@@ -49,6 +55,10 @@ final class TierOptions {
     return (long) (edges * STORED_BYTES_PER_EDGE * percent / 100);
   }
 
+  private int nodeCount() {
+    return nodes > 0 ? nodes : 3;
+  }
+
   long blobBytesPerSecond() {
     return (long) (blobMibPerSecond * (1 << 20));
   }
@@ -56,7 +66,7 @@ final class TierOptions {
   /** Gives each node as few copies as it would have in a large cluster, unless told otherwise. */
   void fewPartitions(ServerOptions servers) {
     if (servers.partitions == 0) {
-      servers.partitions = PARTITIONS_PER_NODE * (nodes > 0 ? nodes : 3);
+      servers.partitions = PARTITIONS_PER_NODE * nodeCount();
     }
   }
 
@@ -67,10 +77,12 @@ final class TierOptions {
     }
     if (noDiskCache) {
       servers.upFlags.add("--disk-cache=0");
+    } else if (diskPercent > 0) {
+      servers.upFlags.add("--disk-cache=" + shareOfGraphBytes(spec, diskPercent) / nodeCount());
     }
     if (memoryPercent > 0) {
       long bytes = shareOfGraphBytes(spec, memoryPercent);
-      servers.upFlags.add("--memory=" + bytes / (nodes > 0 ? nodes : 3));
+      servers.upFlags.add("--memory=" + bytes / nodeCount());
     }
     if (spec.locality()) {
       for (String type : TIMED_TYPES) {

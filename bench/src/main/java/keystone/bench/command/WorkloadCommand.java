@@ -30,6 +30,7 @@ import keystone.bench.system.Target;
 import keystone.bench.teams.LimitedUser;
 import keystone.bench.workload.Mix;
 import keystone.bench.workload.Operation;
+import keystone.bench.workload.Starts;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -161,7 +162,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
   @Option(
       names = "--cold",
       paramLabel = "N",
-      description = "In recent, cold queries for each traversal (default: ${DEFAULT-VALUE}).")
+      description = "In recent and cold, cold queries for each traversal (default: ${DEFAULT-VALUE}).")
   double cold = Mix.STANDARD.coldPerTraversal();
 
   @Option(names = "--uniform", description = "Start at every account alike, not by Zipf's law.")
@@ -220,6 +221,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
     FraudGraph generated = graph.graph(workload);
     prepare();
     tiers.configure(servers, generated.spec());
+    servers.hasHotSet = trial.mix().starts() instanceof Starts.HotSet;
     try (Workbench workbench = new Workbench(servers, generated, report)) {
       for (Product product : servers.products) {
         workbench.with(product, (target, runner) -> measure(product, target, runner, trial));
@@ -231,7 +233,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
   }
 
   Mix mix() {
-    return new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only), uniform);
+    return new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only), uniform ? Starts.UNIFORM : Starts.ZIPF);
   }
 
   /** Sets the defaults that a variant of the workload has. */

@@ -2,31 +2,30 @@ package keystone.bench.report;
 
 import java.io.PrintStream;
 import java.util.List;
+import java.util.Locale;
 import keystone.bench.workload.Traffic;
 
 /** Prints what the requests that were due in some spans of a run met, such as during a fault. */
-public record SpanTable(PrintStream out) {
+public record SpanTable(PrintStream out, List<Traffic> streams) {
   private static final String STREAM = " | %7s %7s %7s %7s";
 
   /** The seconds of a run from one up to, and without, another. */
   public record Span(String label, int fromSeconds, int toSeconds) {}
 
+  public SpanTable(PrintStream out) {
+    this(out, List.of(Traffic.TRAVERSALS, Traffic.WRITES));
+  }
+
   public void print(Timings timings, List<Span> spans) {
-    out.printf("%n%-38s | %-31s | %s%n", "", "traversals, ms", "writes, ms");
-    out.printf("%-9s %-28s", "seconds", "fault");
-    out.printf(
-        STREAM.repeat(2) + "%n",
-        "p50",
-        "p99",
-        "worst s",
-        "refused",
-        "p50",
-        "p99",
-        "worst s",
-        "refused");
+    StringBuilder heading = new StringBuilder("%-38s".formatted(""));
+    for (Traffic stream : streams) {
+      heading.append(" | %-31s".formatted(stream.name().toLowerCase(Locale.ROOT) + ", ms"));
+    }
+    out.printf("%n%s%n%-9s %-28s", heading.toString().stripTrailing(), "seconds", "fault");
+    out.println(STREAM.formatted("p50", "p99", "worst s", "refused").repeat(streams.size()));
     for (Span span : spans) {
       out.printf("%-9s %-28s", span.fromSeconds + "-" + span.toSeconds, span.label);
-      for (Traffic stream : List.of(Traffic.TRAVERSALS, Traffic.WRITES)) {
+      for (Traffic stream : streams) {
         List<Latencies> seconds =
             timings.bySecond(stream).subList(span.fromSeconds, span.toSeconds);
         Latencies all = timings.between(stream, span.fromSeconds, span.toSeconds);

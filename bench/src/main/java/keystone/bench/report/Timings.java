@@ -109,7 +109,7 @@ public final class Timings {
     return served;
   }
 
-  List<Latencies> bySecond(Traffic stream) {
+  public List<Latencies> bySecond(Traffic stream) {
     return bySecond.computeIfAbsent(
         stream, _ -> Stream.generate(Latencies::new).limit(seconds).toList());
   }

@@ -39,6 +39,7 @@ final class RequestDrawer {
   private final Zipf zipf;
   private final EdgeList edges = new EdgeList();
   private final LongLinkedOpenHashSet flipped = new LongLinkedOpenHashSet();
+  private final Permutation hotSets;
   private Permutation accountsByRank;
   private int shuffle = -1;
   private boolean forYears;
@@ -59,6 +60,7 @@ final class RequestDrawer {
     this.random = new SplittableRandom(ownSeed);
     this.zipf = new Zipf(spec.activeAccounts());
     this.accountsByRank = new Permutation(spec.activeAccounts(), rankSeed);
+    this.hotSets = accountsByRank;
   }
 
   /** Makes this the one schedule that also expires the edges which are over a year old. */
@@ -97,7 +99,7 @@ final class RequestDrawer {
         addTraversal(schedule, Traffic.TRAVERSALS, startAccount(), spec.locality());
       } else if (pick < 1 + mix.writesPerTraversal()) {
         addWrite(schedule);
-      } else if (random.nextBoolean()) {
+      } else if (spec.locality() && random.nextBoolean()) {
         long dormant = account(random.nextLong(spec.activeAccounts(), spec.accounts()));
         addTraversal(schedule, Traffic.COLD, dormant, false);
       } else {
@@ -257,7 +259,18 @@ final class RequestDrawer {
   }
 
   private long startAccount() {
-    return mix.uniformStarts() ? activeAccount() : hotAccount();
+    return switch (mix.starts()) {
+      case Starts.Reshuffled _ -> hotAccount();
+      case Starts.Uniform _ -> activeAccount();
+      case Starts.HotSet set -> memberOf(set);
+    };
+  }
+
+  private long memberOf(Starts.HotSet set) {
+    long size = Math.min(set.accounts(), spec.activeAccounts());
+    long jumps = set.jumpsBy(startSeconds + (int) TimeUnit.NANOSECONDS.toSeconds(dueNanos));
+    long position = (jumps * size + new Zipf(size).next(random)) % spec.activeAccounts();
+    return account(hotSets.apply(position));
   }
 
   private long hotAccount() {

@@ -82,7 +82,7 @@ public final class Workload {
 
   /** Returns one schedule for each load thread. Together they are one Poisson stream. */
   public List<Schedule> next(Mix mix, double traversalsPerSecond, int seconds, int threads) {
-    double cold = graph.spec().locality() ? mix.coldPerTraversal() : 0;
+    double cold = mix.hasColdStream(graph.spec().locality()) ? mix.coldPerTraversal() : 0;
     Mix drawn = mix.withCold(cold);
     double perSecond = traversalsPerSecond * (1 + drawn.writesPerTraversal() + cold);
     int endSeconds = clock(mix, traversalsPerSecond).at(seconds);

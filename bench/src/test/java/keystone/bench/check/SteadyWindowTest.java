@@ -12,6 +12,7 @@ import keystone.bench.workload.Mix;
 import keystone.bench.workload.Operation;
 import keystone.bench.workload.Schedule;
 import keystone.bench.workload.Traffic;
+import keystone.bench.workload.Starts;
 import keystone.bench.workload.Workload;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +43,7 @@ class SteadyWindowTest {
 
   /** Every request is done at once, with an empty answer: only the sizes are wanted. */
   private static Verdict play(Workload workload, Model model, int run, double writes) {
-    Mix mix = new Mix(writes, 0, Set.copyOf(Operation.ALL), true);
+    Mix mix = new Mix(writes, 0, Set.copyOf(Operation.ALL), Starts.UNIFORM);
     Schedule schedule = workload.next(mix, 500, 60, 1).getFirst();
     for (int request = 0; request < schedule.size(); request++) {
       long nanos = run * 100_000_000_000L + schedule.dueNanos(request);

@@ -3,7 +3,9 @@ package keystone.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.bench.graph.FraudGraph;
 import keystone.bench.graph.GraphSpec;
@@ -32,6 +34,28 @@ class WorkloadTest {
         .filteredOn(i -> schedule.traffic(i) == Traffic.TRAVERSALS)
         .allMatch(i -> graph.accountOf(schedule.argument(i, 0)) < 1_000)
         .allMatch(i -> schedule.operation(i).parameters().contains("since"));
+  }
+
+  @Test
+  void aHotSetStaysUntilItJumpsAndTheColdStreamStartsAnywhere() {
+    FraudGraph graph = new FraudGraph(new GraphSpec(0.01, 15, false, 1));
+    Mix mix = Mix.STANDARD.withCold(1).withStarts(new Starts.HotSet(20, 10));
+    Workload workload = new Workload(graph, 1);
+    Schedule first = workload.next(mix, 1_000, 5, 1).getFirst();
+    Schedule second = workload.next(mix, 1_000, 5, 1).getFirst();
+    Schedule jumped = workload.next(mix, 1_000, 5, 1).getFirst();
+
+    Set<Long> hot = starts(first, Traffic.TRAVERSALS);
+    assertThat(hot).hasSize(20).isEqualTo(starts(second, Traffic.TRAVERSALS));
+    assertThat(starts(jumped, Traffic.TRAVERSALS)).hasSize(20).doesNotContainAnyElementsOf(hot);
+    assertThat(starts(first, Traffic.COLD)).hasSizeGreaterThan(3_000);
+  }
+
+  private static Set<Long> starts(Schedule schedule, Traffic stream) {
+    return IntStream.range(0, schedule.size())
+        .filter(i -> schedule.traffic(i) == stream)
+        .mapToObj(i -> schedule.argument(i, 0))
+        .collect(Collectors.toSet());
   }
 
   @Test
