@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.blob.cache.Rank;
 import keystone.blob.s3.S3Settings;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
@@ -141,7 +142,7 @@ class NodeBlobsTest extends BlobStoreContract {
   private byte[] kept(int sizeBytes) {
     byte[] content = randomBytes(sizeBytes);
     blobs.scheduler().put("kept", ByteBuffer.wrap(content), Priority.BACKGROUND).join();
-    blobs.store().keep("kept", content.length).join();
+    blobs.store().keep("kept", content.length, Rank.SERVED).join();
     return content;
   }
 

@@ -2,7 +2,13 @@ package keystone.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.Placement;
 import org.junit.jupiter.api.Test;
 
 /** Missing copies are counted, and made again in time. */
@@ -53,6 +59,32 @@ final class RepairTest {
 
     cluster.runMillis(45_000);
     assertThat(cluster.status().underReplicated()).isZero();
+  }
+
+  @Test
+  void theCopiesThatOutliveANodeKeepTheirOrder() {
+    SimulatedCluster cluster = SimulatedCluster.ofNodes(64, 4);
+    int lost = cluster.id("n3");
+    List<Placement> before = cluster.image().placements();
+    Set<Integer> unrepaired =
+        before.stream()
+            .filter(placement -> placement.targets().contains(lost))
+            .map(Placement::partition)
+            .collect(Collectors.toCollection(HashSet::new));
+
+    cluster.process("n3").kill();
+    for (int millis = 0; millis < 30_000 && !unrepaired.isEmpty(); millis += 5) {
+      cluster.runMillis(5);
+      for (Placement placement : cluster.image().placements()) {
+        if (!placement.targets().contains(lost) && unrepaired.remove(placement.partition())) {
+          List<Integer> survivors = new ArrayList<>(before.get(placement.partition()).targets());
+          survivors.remove(Integer.valueOf(lost));
+          assertThat(placement.targets().subList(0, 2)).isEqualTo(survivors);
+        }
+      }
+    }
+
+    assertThat(unrepaired).isEmpty();
   }
 
   @Test

@@ -47,6 +47,7 @@ final class LargeMoveTest {
   @Test
   void aMoveDoesNotWaitForOldEdgesWhichFollowIt() {
     SegmentRef old = load(Age.OLD);
+    cluster.runFor(120_000);
     Machine spare = moveThePrimary();
 
     cluster.runFor(10_000);
@@ -61,6 +62,7 @@ final class LargeMoveTest {
   @Test
   void aMoveWaitsForEdgesThatAnyQueryMayNeed() {
     load(Age.ANY);
+    cluster.runFor(120_000);
     Machine spare = moveThePrimary();
 
     cluster.runFor(20_000);
@@ -69,8 +71,19 @@ final class LargeMoveTest {
   }
 
   @Test
+  void butNotForMoreOfThemThanThePrimaryHas() {
+    load(Age.ANY);
+    Machine spare = moveThePrimary();
+
+    cluster.runFor(10_000);
+
+    assertThat(cluster.primaryOf(0)).isSameAs(spare);
+  }
+
+  @Test
   void aPrimaryThatRestartsWithAnEmptyCacheLeadsAgainWithinSeconds() {
     load(Age.OLD);
+    cluster.runFor(120_000);
     Machine first = cluster.primaryOf(0);
     first.process.kill();
     cluster.runFor(2_000);

@@ -13,6 +13,7 @@ import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.DiskCache;
+import keystone.blob.cache.Rank;
 import keystone.blob.lease.Markers;
 import keystone.blob.schedule.BlobScheduler;
 import keystone.node.replica.NodeSettings;
@@ -124,7 +125,7 @@ final class SilentEndpointTest {
     paused.set(1);
     for (String name : names) {
       cluster.blobs.put(name, ByteBuffer.allocate(1000), Priority.BACKGROUND);
-      cache.keepEssential(name, 1000);
+      cache.keep(name, 1000, Rank.ESSENTIAL);
     }
     cluster.runFor(100);
     assertThat(names)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import keystone.blob.BlobStore;
 import keystone.blob.cache.CachingBlobStore;
+import keystone.blob.cache.Rank;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
@@ -56,7 +57,7 @@ final class StandInTest {
     assertThat(copiedToDisk).containsAnyElementsOf(old);
   }
 
-  /** A cache with no room, which notes the objects that it is asked to keep. */
+  /** A cache with no room, which notes the objects that it is asked to make room for. */
   private BlobStore watched(BlobStore store) {
     CachingBlobStore full = CachingBlobStore.none(store);
     return (BlobStore)
@@ -64,7 +65,8 @@ final class StandInTest {
             getClass().getClassLoader(),
             new Class<?>[] {CachingBlobStore.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("keep")) {
+              if (method.getName().equals("keep")
+                  && ((Rank) arguments[2]).compareTo(Rank.SERVED) <= 0) {
                 copiedToDisk.add(arguments[0]);
               }
               return method.invoke(full, arguments);

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
@@ -51,6 +52,8 @@ import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
 import keystone.store.read.PartitionReader;
 import keystone.store.read.ValueCache;
+import keystone.store.tier.HotData;
+import keystone.store.tier.StoredObject;
 import keystone.store.tier.Tier;
 import keystone.store.tier.TierStatus;
 import keystone.store.tier.Tiers;
@@ -160,9 +163,39 @@ public final class Store {
   }
 
   private boolean isWarm(Partition partition, boolean awaitsOld) {
-    return partition.view().layers().stream()
-        .flatMap(layer -> layer.objects().stream())
-        .allMatch(object -> tiers.isWarm(object, awaitsOld));
+    return objectsOf(partition).allMatch(object -> tiers.isWarm(object, awaitsOld));
+  }
+
+  private static Stream<StoredObject> objectsOf(Partition partition) {
+    return partition.view().layers().stream().flatMap(layer -> layer.objects().stream());
+  }
+
+  /** Whether all of the node's objects fit in memory. */
+  public boolean holdsEverything() {
+    return tiers.holdsEverything();
+  }
+
+  /** How much the disk cache is fetching for the partitions that this node is to serve. */
+  public long awaitedBytes() {
+    return tiers.awaitedBytes();
+  }
+
+  /** Tells what is being read of some partitions. See {@link HotData#give}. */
+  public CompletableFuture<HotData.Step> giveHotData(
+      List<Partition> partitions, int from, boolean whole, boolean withBlocks) {
+    return CompletableFuture.supplyAsync(
+            () -> partitions.stream().flatMap(Store::objectsOf).toList(), worker)
+        .thenComposeAsync(some -> tiers.hotData().give(some, from, whole, withBlocks), worker);
+  }
+
+  /** Takes in what another node's {@link #giveHotData} gave. */
+  public CompletableFuture<Void> takeHotData(byte[] data) {
+    return CompletableFuture.runAsync(() -> tiers.hotData().take(data), worker);
+  }
+
+  /** Says whether the primary has yet to tell what is being read of a partition. */
+  public void setAwaitsHotData(int partition, boolean awaits) {
+    tiers.heats().toMark(partition).setAwaitsHotData(awaits);
   }
 
   /**
@@ -303,8 +336,7 @@ public final class Store {
 
   /** The slowest place that any of a partition's objects has to be read from. */
   public Tier tierOf(Partition partition) {
-    return partition.view().layers().stream()
-        .flatMap(layer -> layer.objects().stream())
+    return objectsOf(partition)
         .map(tiers::tierOf)
         .max(Comparator.naturalOrder())
         .orElse(Tier.RESIDENT);

@@ -11,6 +11,7 @@ import java.util.List;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.DiskCache;
+import keystone.blob.cache.Rank;
 import keystone.model.Direction;
 import keystone.model.VertexId;
 import keystone.model.catalog.Index;
@@ -64,7 +65,7 @@ final class CorruptCopiesTest {
     bad[inList ? IN_A_LIST : size - segment.footerBytes() - PAST_THE_BLOCK] ^= 1;
     put(test, segment, bad);
     DiskCache disk = test.restartWithDisk(64 << 20, _ -> {});
-    test.await(disk.keep(segment.name(), size).thenApply(_ -> true));
+    test.await(disk.keep(segment.name(), size, Rank.SERVED).thenApply(_ -> true));
     test.store.maintain();
     test.simulation.runFor(Duration.ofSeconds(5));
     assertThat(disk.cachedBytes(segment.name())).isEqualTo(size);

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Index;
@@ -31,6 +32,7 @@ import keystone.store.testing.ModelGraph;
 import keystone.store.testing.RandomData;
 import keystone.store.testing.RandomReads;
 import keystone.store.testing.TestStore;
+import keystone.store.tier.HotData;
 import keystone.store.tier.PartialLoads;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,18 @@ class StoreModelTest {
         history.restore();
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void agreesWithTheModelFromAnotherNodesHotData(long seed) {
+    History history = new History(new RandomData(seed * 0x9E3779B97F4A7C15L));
+    Manifest earlier = history.test.partition.manifest();
+    for (int step = 0; step < STEPS / 2; step++) {
+      history.step();
+      earlier = step == STEPS / 4 ? history.test.partition.manifest() : earlier;
+    }
+    history.failOver(earlier);
   }
 
   /** A transaction that was prepared. Its version is 0 until the directory commits it. */
@@ -343,6 +357,44 @@ class StoreModelTest {
                 edge.direction(), edge.type(), far.label(), far.key(), far.text(), edge.edgeId());
             writer.putAll(edge.properties());
           });
+    }
+
+    /** The successor has met other objects first, so it numbers them otherwise. */
+    void failOver(Manifest earlier) {
+      Manifest manifest = test.partition.manifest();
+      StoreSettings roomy = StoreSettings.withMemory(64 << 20);
+      TestStore primary = new TestStore(roomy);
+      TestStore successor = new TestStore(roomy);
+      primary.restart(test.blobs.through(primary.process), _ -> {});
+      successor.restart(
+          test.blobs.through(successor.process),
+          store -> store.newPartition(1, 1).install(earlier));
+      primary.partition.install(manifest);
+      successor.partition.install(manifest);
+      List<RandomReads.Request> requests =
+          Stream.generate(new RandomReads(data)::next).limit(40).toList();
+      coldReadsOf(requests, primary);
+      long leftOver = coldReadsOf(requests, primary);
+
+      HotData.Step step =
+          primary.await(primary.store.giveHotData(List.of(primary.partition), 0, true, true));
+      successor.await(successor.store.takeHotData(step.data()).thenApply(_ -> true));
+
+      long footers = manifest.objectNames().size();
+      assertThat(coldReadsOf(requests, successor)).isLessThanOrEqualTo(leftOver + footers);
+    }
+
+    private long coldReadsOf(List<RandomReads.Request> requests, TestStore node) {
+      long version = node.partition.manifest().version();
+      long before = node.store.status().coldReads();
+      for (RandomReads.Request request : requests) {
+        ExpectedRows.check(
+            graphAt(version),
+            request.spec(),
+            request.input(),
+            node.read(request.spec(), request.input(), version, List.of(), () -> {}));
+      }
+      return node.store.status().coldReads() - before;
     }
 
     void read() {

@@ -162,7 +162,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
   @Option(
       names = "--cold",
       paramLabel = "N",
-      description = "In recent and cold, cold queries for each traversal (default: ${DEFAULT-VALUE}).")
+      description =
+          "In recent and cold, cold queries for each traversal (default: ${DEFAULT-VALUE}).")
   double cold = Mix.STANDARD.coldPerTraversal();
 
   @Option(names = "--uniform", description = "Start at every account alike, not by Zipf's law.")
@@ -233,7 +234,11 @@ abstract class WorkloadCommand implements Callable<Integer> {
   }
 
   Mix mix() {
-    return new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only), uniform ? Starts.UNIFORM : Starts.ZIPF);
+    return new Mix(
+        writes,
+        cold,
+        Set.copyOf(only.isEmpty() ? Operation.ALL : only),
+        uniform ? Starts.UNIFORM : Starts.ZIPF);
   }
 
   /** Sets the defaults that a variant of the workload has. */

@@ -10,10 +10,7 @@ import java.util.Set;
  * @param operations the operations to send; draws of any other are left out
  */
 public record Mix(
-    double writesPerTraversal,
-    double coldPerTraversal,
-    Set<Operation> operations,
-    Starts starts) {
+    double writesPerTraversal, double coldPerTraversal, Set<Operation> operations, Starts starts) {
   public static final Mix STANDARD = new Mix(0.75, 0.01, Set.copyOf(Operation.ALL));
 
   public Mix {

@@ -17,8 +17,8 @@ final class CachedObject {
   /** The blocks that are on their way to the disk. */
   final BitSet arriving = new BitSet();
 
-  /** Recent misses of each block. */
-  final byte[] misses;
+  /** Each block's recent reads, in pages. Readers count without a lock, and may lose a few. */
+  final char[] reads;
 
   /** Null until someone asks for the object to be kept. */
   @Nullable CompletableFuture<Void> filled;
@@ -26,8 +26,11 @@ final class CachedObject {
   /** Where the background fill goes on. */
   int nextBlock;
 
-  /** See {@link CachingBlobStore#keepEssential}. */
-  boolean essential;
+  /** A copy from before a restart has this rank until it is asked for. */
+  Rank rank = Rank.NEXT;
+
+  /** See {@link CachingBlobStore#keepEnd}. */
+  int firstEndBlock = Integer.MAX_VALUE;
 
   /** A block was found corrupt, and is about to be fetched anew. */
   boolean awaitsRefill;
@@ -37,12 +40,37 @@ final class CachedObject {
   CachedObject(String name, long sizeBytes) {
     this.name = name;
     this.sizeBytes = sizeBytes;
-    this.misses = new byte[Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES))];
-    this.copies = new AtomicReferenceArray<>(misses.length);
+    this.reads = new char[Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES))];
+    this.copies = new AtomicReferenceArray<>(reads.length);
   }
 
   int blocks() {
-    return misses.length;
+    return reads.length;
+  }
+
+  /** An end that is kept for a failover counts as read enough to repay its copy. */
+  int worthOf(int block) {
+    return Math.max(reads[block], block >= firstEndBlock ? Admission.BLOCK_PAGES : 0);
+  }
+
+  /** Any thread. */
+  void countRead(int block, int pages) {
+    reads[block] = (char) Math.min(Character.MAX_VALUE, reads[block] + pages);
+  }
+
+  boolean isRead() {
+    for (char count : reads) {
+      if (count > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void divideReads(long divisor) {
+    for (int block = 0; block < reads.length; block++) {
+      reads[block] = (char) (reads[block] / divisor);
+    }
   }
 
   int lengthOf(int block) {

@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -23,19 +26,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies blocks to the disk in the background: first those that reads keep missing, then the rest
- * of each kept object, for as long as there is room. Essential objects have a queue for each
- * endpoint, so they wait neither for the others nor for an endpoint that has stalled. For the
- * cache's loop.
+ * Copies blocks to the disk in the background, one {@link Rank} after another: first those that are
+ * known to be hot, then the rest of each kept object, for as long as there is room. Essential
+ * objects have a queue for each endpoint, so they wait neither for the others nor for an endpoint
+ * that has stalled.
+ *
+ * <p>Background work yields to queries, so misses could starve their own cure. Each block's worth
+ * of them therefore buys one block that is fetched urgently, if it finds room. That gives a refill
+ * about half of a busy store, and a cache that is too small costs next to nothing. For the cache's
+ * loop.
  */
 final class Filler {
   private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
   private static final int MAX_IN_FLIGHT = 8;
-  private static final int MAX_DEMANDS = 1024;
+  static final int MAX_DEMANDS = 1024;
   private static final long PAUSE_AFTER_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** A block is many times the size of a read, so one or two misses do not pay for fetching it. */
-  private static final int MISSES_TO_DEMAND = 4;
 
   private record Demand(CachedObject object, int block) {}
 
@@ -55,6 +60,10 @@ final class Filler {
     boolean full;
     boolean failing;
 
+    boolean hasWork() {
+      return !demands.isEmpty() || (!full && !incomplete.isEmpty());
+    }
+
     Queue(Urgency urgency) {
       this.urgency = urgency;
     }
@@ -63,7 +72,12 @@ final class Filler {
   final Regions regions;
   private final BlobStore store;
   private final Loop loop;
-  private final Queue ordinary = new Queue(Urgency.BACKGROUND);
+  private final Admission admission = new Admission();
+
+  /** For the blocks that misses have paid for. */
+  private final Queue refills = new Queue(Urgency.DURABILITY);
+
+  private final Map<Rank, Queue> ordinary = new EnumMap<>(Rank.class);
   private final List<Queue> essentialByEndpoint;
   private final List<Queue> queues = new ArrayList<>();
   private boolean paused = true;
@@ -80,7 +94,10 @@ final class Filler {
     essentialByEndpoint =
         store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
     queues.addAll(essentialByEndpoint);
-    queues.add(ordinary);
+    for (Rank rank : List.of(Rank.SERVED, Rank.NEXT, Rank.SPARE, Rank.UNWANTED)) {
+      ordinary.put(rank, new Queue(Urgency.BACKGROUND));
+    }
+    queues.addAll(ordinary.values());
     this.regions =
         new Regions(disk, loop, diskThreads, capacityBytes, this::enqueue, onFileDeleted);
   }
@@ -92,6 +109,7 @@ final class Filler {
   }
 
   void spaceFreed() {
+    admission.reconsider();
     queues.forEach(queue -> queue.full = false);
     fill();
   }
@@ -107,7 +125,9 @@ final class Filler {
   /** Goes over an object from its start, fetching whatever has no copy. */
   void add(CachedObject object) {
     enqueue(object);
-    if (queueOf(object).full) {
+    if (object.rank == Rank.UNWANTED || object.cachedBytes() == object.sizeBytes) {
+      remove(object);
+    } else if (queueOf(object).full) {
       settle(object);
     }
     fill();
@@ -118,20 +138,46 @@ final class Filler {
     settle(object);
   }
 
-  void missed(CachedObject object, int block) {
-    if (object.lacks(block) && ++object.misses[block] >= MISSES_TO_DEMAND) {
-      object.misses[block] = 0;
-      demand(object, block);
+  /** Gives an object another rank, and fills it anew. */
+  void rerank(CachedObject object, Rank rank, CompletableFuture<Void> filled) {
+    remove(object);
+    boolean givesWay = object.rank.isAbove(rank) && object.cachedBytes() > 0;
+    object.rank = rank;
+    object.filled = filled;
+    if (givesWay) {
+      admission.reconsider();
+      queues.forEach(queue -> queue.full = false);
+    }
+    add(object);
+  }
+
+  void missed(CachedObject object, int block, int pages) {
+    if (!admission.earns(pages)
+        || !object.lacks(block)
+        || paused
+        || refills.failing
+        || refills.inFlight == MAX_IN_FLIGHT) {
+      return;
+    }
+    Copy copy = allocate(object, block);
+    if (copy != null) {
+      admission.spend();
+      fetch(refills, copy);
     }
   }
 
+  /** The counts of reads have been divided. */
+  void aged() {
+    admission.reconsider();
+  }
+
+  /** Fetches a block ahead of the rest of its rank. The last goes first. */
   void demand(CachedObject object, int block) {
     ArrayDeque<Demand> demands = queueOf(object).demands;
     if (demands.size() == MAX_DEMANDS) {
       demands.removeFirst();
     }
     demands.addLast(new Demand(object, block));
-    fill();
   }
 
   /** Stores an object whose bytes are at hand, as far as there is room. */
@@ -141,30 +187,36 @@ final class Filler {
       int from = block * CachedObject.BLOCK_BYTES;
       Copy copy =
           queue.inFlight < 8 * MAX_IN_FLIGHT && object.lacks(block)
-              ? allocate(object, block, false)
+              ? regions.allocate(object, block)
               : null;
       if (copy != null) {
         byte[] bytes = Arrays.copyOfRange(content, from, from + object.lengthOf(block));
-        write(copy, CompletableFuture.completedFuture(bytes));
+        write(queue, copy, CompletableFuture.completedFuture(bytes));
       }
     }
   }
 
   private void enqueue(CachedObject object) {
-    if (object.filled != null && !object.forgotten) {
+    if (object.filled != null && !object.forgotten && object.rank != Rank.UNWANTED) {
       object.nextBlock = 0;
       queueOf(object).incomplete.add(object);
     }
   }
 
   private Queue queueOf(CachedObject object) {
-    return object.essential
+    return object.rank == Rank.ESSENTIAL
         ? essentialByEndpoint.get(Endpoint.indexOf(object.name, essentialByEndpoint.size()))
-        : ordinary;
+        : Objects.requireNonNull(ordinary.get(object.rank));
   }
 
-  private void fill() {
-    queues.forEach(this::fill);
+  void fill() {
+    essentialByEndpoint.forEach(this::fill);
+    for (Queue queue : ordinary.values()) {
+      fill(queue);
+      if (queue.hasWork()) {
+        return;
+      }
+    }
   }
 
   /** It waits until it can ask for several blocks, which the scheduler joins into one request. */
@@ -175,7 +227,13 @@ final class Filler {
     while (!paused && !queue.failing && queue.inFlight < MAX_IN_FLIGHT) {
       if (!queue.demands.isEmpty()) {
         Demand demand = queue.demands.removeLast();
-        fetch(demand.object, demand.block, true);
+        if (demand.object.lacks(demand.block)) {
+          fetch(
+              queue,
+              demand.block >= demand.object.firstEndBlock
+                  ? regions.allocateEnd(demand.object, demand.block)
+                  : allocate(demand.object, demand.block));
+        }
       } else if (queue.full || queue.incomplete.isEmpty() || !advance(queue)) {
         return;
       }
@@ -192,40 +250,54 @@ final class Filler {
       return true;
     }
     object.nextBlock++;
-    if (fetch(object, block, false)) {
+    if (!object.lacks(block) || fetch(queue, regions.allocate(object, block))) {
       return true;
     }
     object.nextBlock = block;
-    // A file cannot be evicted while it is being written.
-    queue.full = !object.essential || ordinary.inFlight == 0;
-    if (queue.full) {
-      queue.incomplete.forEach(Filler::settle);
-    }
+    foundFull(queue, object.rank);
     return false;
   }
 
-  /** Returns false if the block is needed and there is no room for it. */
-  private boolean fetch(CachedObject object, int block, boolean demanded) {
-    if (!object.lacks(block)) {
-      return true;
+  /** A file cannot be evicted while it is being written, so a lower rank may yet give way. */
+  private void foundFull(Queue queue, Rank rank) {
+    queue.full =
+        ordinary.entrySet().stream()
+            .noneMatch(lower -> rank.isAbove(lower.getKey()) && lower.getValue().inFlight > 0);
+    if (queue.full) {
+      queue.incomplete.forEach(Filler::settle);
     }
-    Copy copy = allocate(object, block, demanded);
+  }
+
+  /** Finds room for a block that is being read, here or on another node. */
+  private @Nullable Copy allocate(CachedObject object, int block) {
+    int reads = object.reads[block];
+    Rank rank = object.rank;
+    Queue queue = queueOf(object);
+    if (admission.mayEvict(rank, reads)) {
+      Copy copy = regions.allocateHot(object, block, reads);
+      if (copy == null) {
+        admission.turnedAway(rank, reads);
+      }
+      return copy;
+    }
+    Copy copy = queue.full || object.filled == null ? null : regions.allocate(object, block);
+    if (copy == null && !queue.full && object.filled != null) {
+      foundFull(queue, rank);
+    }
+    return copy;
+  }
+
+  /** Returns false if no room was found. */
+  private boolean fetch(Queue queue, @Nullable Copy copy) {
     if (copy != null) {
-      copy.region().hits += demanded ? MISSES_TO_DEMAND : 0;
-      long offset = (long) block * CachedObject.BLOCK_BYTES;
-      write(copy, store.get(object.name, offset, object.lengthOf(block), queueOf(object).urgency));
+      long offset = (long) copy.entry().block() * CachedObject.BLOCK_BYTES;
+      write(
+          queue, copy, store.get(copy.object().name, offset, copy.entry().length(), queue.urgency));
     }
     return copy != null;
   }
 
-  private @Nullable Copy allocate(CachedObject object, int block, boolean demanded) {
-    RegionFile.Entry entry =
-        new RegionFile.Entry(object.name, object.sizeBytes, block, object.lengthOf(block), 0);
-    return regions.allocate(object, entry, demanded);
-  }
-
-  private void write(Copy copy, CompletableFuture<byte[]> content) {
-    Queue queue = queueOf(copy.object());
+  private void write(Queue queue, Copy copy, CompletableFuture<byte[]> content) {
     queue.inFlight++;
     copy.object().arriving.set(copy.entry().block());
     content

@@ -1,5 +1,7 @@
 package keystone.blob.cache;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
@@ -12,14 +14,17 @@ final class NoCache extends ForwardingBlobStore implements CachingBlobStore {
   }
 
   @Override
-  public CompletableFuture<Void> keep(String name, long sizeBytes) {
+  public CompletableFuture<Void> keep(String name, long sizeBytes, Rank rank) {
     return CompletableFuture.completedFuture(null);
   }
 
   @Override
-  public CompletableFuture<Void> keepEssential(String name, long sizeBytes) {
-    return keep(name, sizeBytes);
+  public CompletableFuture<Map<String, char[]>> recentReads(List<String> names) {
+    return CompletableFuture.completedFuture(Map.of());
   }
+
+  @Override
+  public void expectReads(Map<String, char[]> reads) {}
 
   @Override
   public void keepEnd(String name, long sizeBytes, long endBytes) {}

@@ -6,7 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import keystone.blob.cache.Region.Copy;
+import keystone.blob.cache.Region.Worth;
 import keystone.runtime.Disk;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The cache's space: which file a block goes to, and which file goes when there is no room.
  *
- * <p>Essential objects are soon replaced, so they fill files of their own, which then empty whole.
+ * <p>Each rank fills files of its own, so that they can give way, or empty, whole.
  */
 final class Regions {
   private static final Logger LOG = LoggerFactory.getLogger(Regions.class);
@@ -53,8 +54,7 @@ final class Regions {
   private final long capacityPages;
   private final List<Region> regions = new ArrayList<>();
 
-  /** The files that are being filled: with essential objects, and with the others. */
-  private final Map<Boolean, Region> filling = new HashMap<>();
+  private final Map<Rank, Region> filling = new EnumMap<>(Rank.class);
 
   private volatile long usedPages;
   private CompletableFuture<Void> deletions = CompletableFuture.completedFuture(null);
@@ -102,25 +102,59 @@ final class Regions {
   }
 
   /**
-   * Finds room for an entry, and counts a write in flight there. Returns null if there is none.
-   *
-   * @param demanded reads are missing this block, so it may push out ones that are in use
+   * Finds room for a block that nobody waits for, and counts a write in flight there. It evicts
+   * only what is mostly dead or ranks lower. Returns null if there is none.
    */
-  @Nullable Copy allocate(CachedObject object, RegionFile.Entry entry, boolean demanded) {
-    boolean hasRoom =
-        object.essential || demanded
-            ? makeRoom(
-                entry.pages(), victim -> (object.essential && demanded) || !victim.isEssential())
-            : makeRoom(entry.pages() + capacityPages / SPARE_DIVISOR, Regions::isMostlyDead);
-    if (!hasRoom) {
+  @Nullable Copy allocate(CachedObject object, int block) {
+    Rank rank = object.rank;
+    long sparePages = rank == Rank.ESSENTIAL ? 0 : capacityPages / SPARE_DIVISOR;
+    return allocate(object, block, sparePages, victim -> yieldsTo(rank, victim));
+  }
+
+  /** The same for a block with so many reads, which also evicts what is read far less. */
+  @Nullable Copy allocateHot(CachedObject object, int block, int reads) {
+    Rank rank = object.rank;
+    return allocate(
+        object,
+        block,
+        0,
+        victim ->
+            yieldsTo(rank, victim)
+                || (reads >= Admission.readsToEvict(victim.reads())
+                    && (rank == Rank.ESSENTIAL || victim.rank() != Rank.ESSENTIAL)));
+  }
+
+  /** The same for an object's end, which also evicts what is little read of its own rank. */
+  @Nullable Copy allocateEnd(CachedObject object, int block) {
+    return allocate(
+        object,
+        block,
+        0,
+        victim ->
+            yieldsTo(object.rank, victim)
+                || (victim.bestRank() == object.rank
+                    && victim.reads() < Admission.BLOCK_PAGES / 2));
+  }
+
+  /** What may never be read takes no file in which something better is left. */
+  private static boolean yieldsTo(Rank rank, Worth victim) {
+    return victim.isBelow(rank) && (rank.isAbove(Rank.NEXT) || !victim.bestRank().isAbove(rank));
+  }
+
+  private @Nullable Copy allocate(
+      CachedObject object, int block, long sparePages, Predicate<Worth> mayGo) {
+    RegionFile.Entry entry =
+        new RegionFile.Entry(object.name, object.sizeBytes, block, object.lengthOf(block), 0);
+    if (!makeRoom(entry.pages() + sparePages, mayGo)) {
       return null;
     }
-    Region region = filling.get(object.essential);
+    Rank rank = object.rank;
+    Region region = filling.get(rank);
     if (region == null || region.usedPages + entry.pages() > pagesPerRegion) {
       long id = loop.random().nextLong();
       region = new Region(id, onDisk(() -> new RegionFile(id, disk.open(RegionFile.fileName(id)))));
       regions.add(region);
-      filling.put(object.essential, region);
+      filling.put(rank, region);
     }
     Copy copy = new Copy(object, region, entry.at(region.usedPages));
     region.writesInFlight++;
@@ -140,7 +174,9 @@ final class Regions {
         free(region);
       }
     }
-    makeRoom(0, _ -> true);
+    if (usedPages > capacityPages) {
+      evict(victims(_ -> true), 0);
+    }
   }
 
   /**
@@ -195,31 +231,41 @@ final class Regions {
     }
   }
 
-  /** Halves every file's count of hits, so that old use is forgotten. */
-  void age() {
-    regions.forEach(region -> region.hits /= 2);
-  }
-
   void close() {
     regions.forEach(region -> region.file.thenAccept(Regions::close));
   }
 
-  private boolean makeRoom(long pages, Predicate<Region> mayGo) {
-    while (usedPages + pages > capacityPages) {
-      Region victim =
-          regions.stream()
-              .filter(region -> isIdle(region) && mayGo.test(region))
-              .min(
-                  Comparator.comparing((Region region) -> !isMostlyDead(region))
-                      .thenComparing(filling::containsValue)
-                      .thenComparingInt(region -> region.hits))
-              .orElse(null);
-      if (victim == null) {
-        return false;
-      }
-      free(victim);
+  /** It evicts nothing unless that makes enough room. */
+  private boolean makeRoom(long pages, Predicate<Worth> mayGo) {
+    long lackingPages = usedPages + pages - capacityPages;
+    if (lackingPages <= 0) {
+      return true;
     }
+    List<Worth> victims = victims(mayGo);
+    if (victims.stream().mapToLong(victim -> victim.region().usedPages).sum() < lackingPages) {
+      return false;
+    }
+    evict(victims, pages);
     return true;
+  }
+
+  /** The files that may go, cheapest first. */
+  private List<Worth> victims(Predicate<Worth> mayGo) {
+    return regions.stream()
+        .filter(Regions::isIdle)
+        .map(Region::worth)
+        .filter(mayGo)
+        .sorted(
+            Comparator.comparing(Worth::rank, Comparator.nullsFirst(Comparator.reverseOrder()))
+                .thenComparing(victim -> filling.containsValue(victim.region()))
+                .thenComparingInt(Worth::reads))
+        .toList();
+  }
+
+  private void evict(List<Worth> victims, long pages) {
+    for (int at = 0; at < victims.size() && usedPages + pages > capacityPages; at++) {
+      free(victims.get(at).region());
+    }
   }
 
   private void free(Region region) {
@@ -271,9 +317,5 @@ final class Regions {
 
   private static boolean isIdle(Region region) {
     return region.writesInFlight == 0;
-  }
-
-  private static boolean isMostlyDead(Region region) {
-    return region.livePages * 2 < region.usedPages;
   }
 }

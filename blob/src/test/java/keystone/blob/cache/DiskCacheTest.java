@@ -44,7 +44,7 @@ class DiskCacheTest {
     checkRead("a", 0, MIB + 12_345);
     restart(8 * MIB);
     checkRead("a", 262_000, 5000);
-    await(cache.keep("a", MIB + 12_345));
+    await(cache.keep("a", MIB + 12_345, Rank.SERVED));
     assertThat(link.gets).isZero();
   }
 
@@ -122,7 +122,7 @@ class DiskCacheTest {
     restart(8 * MIB);
     contents.put("a", randomBytes(300_000));
     await(cache.put("a", ByteBuffer.wrap(contents.get("a")), Priority.DURABILITY));
-    await(cache.keep("a", 300_000));
+    await(cache.keep("a", 300_000, Rank.SERVED));
     checkRead("a", 7, 299_000);
     assertThat(link.gets).isZero();
   }
@@ -175,7 +175,7 @@ class DiskCacheTest {
     await(keep("cold", 12 * MIB));
     await(keep("hot", 3 * MIB));
     assertThat(cache.cachedBytes("hot")).isLessThan(MIB);
-    for (int i = 0; i < 10; i++) {
+    for (int i = 0; i < 70; i++) {
       checkRead("hot", 2 * MIB, 100);
     }
     long before = link.gets;
@@ -189,11 +189,84 @@ class DiskCacheTest {
   }
 
   @Test
+  void underUniformReadsItFetchesLessThanNoCacheWould() {
+    await(keep("a", 50 * MIB));
+    link.bytes = 0;
+
+    readAtRandom("a", 0, 50 * MIB, 20_000);
+
+    assertThat(link.bytes).isLessThan(20_000L * DiskCache.PAGE_BYTES * 9 / 10);
+  }
+
+  @Test
+  void aHotRangeThatJumpsIsTakenInForWhatItsMissesCost() {
+    await(keep("a", 50 * MIB));
+    int span = 16 * DiskCache.BLOCK_BYTES;
+    for (int from = 4 * span; from < 10 * span; from += 2 * span) {
+      link.bytes = 0;
+      readAtRandom("a", from, span, 8_000);
+      assertThat(link.bytes).isLessThan(5L * span);
+
+      link.bytes = 0;
+      readAtRandom("a", from, span, 500);
+      assertThat(link.bytes).isZero();
+    }
+  }
+
+  @Test
+  void aRefillGetsAsMuchOfABusyStoreAsTheMisses() {
+    link.bytesPerSecond = 4 * MIB;
+    cache =
+        new DiskCache(
+            new BlobScheduler(link, process),
+            simulation.newDisk(),
+            32 * MIB,
+            process,
+            process.newWorker(100_000));
+    keep("a", 20 * MIB);
+
+    // Four times what the store can deliver, for twice as long as the whole object takes.
+    for (int read = 0; read < 40_000; read++) {
+      long offset = (long) simulation.random().nextInt(5_000) * DiskCache.PAGE_BYTES;
+      cache.get("a", offset, DiskCache.PAGE_BYTES, Urgency.query(5_000));
+      simulation.runFor(Duration.ofNanos(250_000));
+    }
+
+    assertThat(cache.cachedBytes("a")).isEqualTo(20 * MIB);
+  }
+
+  @Test
+  void spareRoomGoesToTheBlocksThatAnotherNodeReads() {
+    await(keep("served", 5 * MIB));
+    create("next", 20 * MIB);
+    await(cache.keep("next", 20 * MIB, Rank.NEXT));
+    char[] reads = new char[Math.ceilDiv(20 * MIB, DiskCache.BLOCK_BYTES)];
+    Arrays.fill(reads, (char) 3);
+    Arrays.fill(reads, 40, 46, (char) 200);
+
+    cache.expectReads(Map.of("next", reads));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(cache.hasCopy("next", 40L * DiskCache.BLOCK_BYTES, 6 * DiskCache.BLOCK_BYTES))
+        .isTrue();
+    assertThat(cache.cachedBytes("served")).isEqualTo(5 * MIB);
+  }
+
+  private void readAtRandom(String name, int from, int spanBytes, int count) {
+    for (int read = 0; read < count; read++) {
+      int page =
+          (from + simulation.random().nextInt(spanBytes - DiskCache.PAGE_BYTES))
+              / DiskCache.PAGE_BYTES;
+      checkRead(name, page * DiskCache.PAGE_BYTES, DiskCache.PAGE_BYTES);
+    }
+  }
+
+  @Test
   void anEssentialObjectPassesALongFill() {
     link.bytesPerSecond = 4 * MIB;
     keep("old", 7 * MIB);
     create("recent", 100_000);
-    await(cache.keepEssential("recent", 100_000));
+    await(cache.keep("recent", 100_000, Rank.ESSENTIAL));
     assertThat(cache.cachedBytes("recent")).isEqualTo(100_000);
     assertThat(cache.cachedBytes("old")).isLessThan(3 * MIB);
   }
@@ -202,7 +275,7 @@ class DiskCacheTest {
   void anEssentialObjectGetsRoomInAFullCacheAndKeepsIt() {
     await(keep("old", 12 * MIB));
     create("recent", 3 * MIB);
-    await(cache.keepEssential("recent", 3 * MIB));
+    await(cache.keep("recent", 3 * MIB, Rank.ESSENTIAL));
     for (int read = 0; read < 500; read++) {
       checkRead("old", read / 5 * 120_000, 100);
     }
@@ -218,7 +291,7 @@ class DiskCacheTest {
     link.bytes = 0;
     for (int i = 0; i < 100; i++) {
       create("recent" + i, 200_000);
-      await(cache.keepEssential("recent" + i, 200_000));
+      await(cache.keep("recent" + i, 200_000, Rank.ESSENTIAL));
       cache.forget("recent" + (i - 2));
     }
     assertThat(link.bytes).isEqualTo(100 * 200_000);
@@ -295,7 +368,7 @@ class DiskCacheTest {
 
   private CompletableFuture<Void> keep(String name, int sizeBytes) {
     create(name, sizeBytes);
-    return cache.keep(name, sizeBytes);
+    return cache.keep(name, sizeBytes, Rank.SERVED);
   }
 
   private void checkRead(String name, int offset, int length) {

@@ -9,7 +9,8 @@ public final class WarmthWait {
   private static final long LEAST_NANOS = SECONDS.toNanos(6);
 
   /**
-   * Filling yields to queries and is shared by a node's arriving copies, so it can be this slow.
+   * Filling yields to queries, so it can be this slow, for all of a node's arriving copies
+   * together.
    */
   private static final double BYTES_PER_SECOND = 1 << 20;
 
@@ -20,7 +21,7 @@ public final class WarmthWait {
   private final Replica replica;
   private final BooleanSupplier outOfReach;
   private final long firstNanos;
-  private final long mostNanos;
+  private long mostBytes;
   private long startNanos;
 
   /** Begins now, and again while the bucket is out of reach. The replica has a copy. */
@@ -28,10 +29,9 @@ public final class WarmthWait {
     this.outOfReach = outOfReach;
     this.node = node;
     this.replica = replica;
-    double seconds = replica.heldCopy().data().manifest().sizeBytes() / BYTES_PER_SECOND;
+    mostBytes = replica.heldCopy().data().manifest().sizeBytes();
     startNanos = node.loop().nowNanos();
     firstNanos = startNanos;
-    mostNanos = LEAST_NANOS + (long) (seconds * SECONDS.toNanos(1));
   }
 
   /** Whether the copy is warm, or has had all the time that it gets. */
@@ -41,6 +41,8 @@ public final class WarmthWait {
       startNanos = nowNanos;
       return false;
     }
+    mostBytes = Math.max(mostBytes, node.store().awaitedBytes());
+    long mostNanos = LEAST_NANOS + (long) (mostBytes / BYTES_PER_SECOND * SECONDS.toNanos(1));
     long waitedNanos = nowNanos - startNanos;
     return waitedNanos >= mostNanos || isWarmEnough(node, replica, waitedNanos);
   }

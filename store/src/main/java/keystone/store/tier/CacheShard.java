@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * entry = length object detail piece        (numbers are varints; the length is of what follows)
- * slot  = place:22 uses:10 hash:32          (the place is the entry's offset plus one)
+ * slot  = place:22 news:1 uses:9 hash:32    (the place is the entry's offset plus one)
  * </pre>
  *
  * <p>A piece's <em>worth</em> is its uses for each byte. Once the shard is over its share it is
@@ -30,7 +30,12 @@ final class CacheShard {
   static final int MAX_SHARE_BYTES = 1 << 20;
 
   private static final int PLACE_SHIFT = 42;
-  private static final int MAX_USES = 1023;
+  private static final int MAX_USES = 511;
+  private static final int HOT_USES = 2;
+
+  /** The piece's uses have doubled since another node was last told of it. */
+  private static final long NEWS = 1L << (PLACE_SHIFT - 1);
+
   private static final long ONE_USE = 1L << Integer.SIZE;
   private static final int MISSES_PER_ENTRY_BEFORE_AGEING = 8;
   private static final int BYTES_PER_COUNTER = 32;
@@ -56,6 +61,11 @@ final class CacheShard {
   private int missesSinceAgeing;
   private int missesSincePurging;
 
+  /** Takes a piece, whose bytes are its to keep. */
+  interface Taker {
+    void take(int object, int uses, long detail, ByteReader piece);
+  }
+
   /** It keeps its size added to the total. */
   CacheShard(AtomicLong totalBytes) {
     this.totalBytes = totalBytes;
@@ -78,13 +88,55 @@ final class CacheShard {
     int uses = sketch.use(hash);
     boolean missedLately = lateMisses[hash & (LATE_MISSES - 1)] == hash;
     lateMisses[hash & (LATE_MISSES - 1)] = hash;
-    double weight = piece.remaining() + SLOT_BYTES;
-    if (bytesBefore + weight <= shareBytes * KEPT_SHARE
-        || uses / weight > evictedWorth
+    if (earnsRoom(piece, uses, bytesBefore, shareBytes)
         || uses == UseSketch.MAX_USES
         || missedLately) {
-      add(hash, object, detail, piece, uses);
+      add(hash, object, detail, piece, uses * ONE_USE | (uses < HOT_USES ? 0 : NEWS));
     }
+    tidy(bytesBefore, shareBytes, isWanted);
+  }
+
+  /** The same for a piece that has had its uses elsewhere. */
+  synchronized void expect(
+      int hash,
+      int object,
+      long detail,
+      ByteReader piece,
+      int uses,
+      int shareBytes,
+      IntPredicate isWanted) {
+    long bytesBefore = memoryBytes();
+    fitSketch(shareBytes);
+    int index = find(hash);
+    int told = Math.min(MAX_USES, uses);
+    if (pieceAt(slots[index], object, detail) != null) {
+      slots[index] += Math.max(0, told - usesOf(slots[index])) * ONE_USE;
+    } else if (earnsRoom(piece, told, bytesBefore, shareBytes)) {
+      add(hash, object, detail, piece, told * ONE_USE);
+    }
+    tidy(bytesBefore, shareBytes, isWanted);
+  }
+
+  /** Gives some objects' pieces that have been used more than once: all, or those that are news. */
+  synchronized void giveHot(boolean whole, IntPredicate ofObject, Taker taker) {
+    for (int index = 0; index < slots.length; index++) {
+      long slot = slots[index];
+      if ((whole || (slot & NEWS) != 0)
+          && usesOf(slot) >= HOT_USES
+          && ofObject.test(objectOf(slot))) {
+        slots[index] = whole ? slot : slot & ~NEWS;
+        ByteReader entry = entryAt(slot);
+        taker.take(entry.readVarInt(), usesOf(slot), entry.readVarLong(), entry);
+      }
+    }
+  }
+
+  private boolean earnsRoom(ByteReader piece, int uses, long heldBytes, int shareBytes) {
+    double weight = piece.remaining() + SLOT_BYTES;
+    return heldBytes + weight <= shareBytes * KEPT_SHARE || uses / weight > evictedWorth;
+  }
+
+  private void tidy(long bytesBefore, int shareBytes, IntPredicate isWanted) {
     missesSinceAgeing++;
     // Finding the entries that nobody wants any more reads them all, which costs the most.
     if (++missesSincePurging > entryCount) {
@@ -114,7 +166,7 @@ final class CacheShard {
   }
 
   /** The entry takes the place of any other with its hash. */
-  private void add(int hash, int object, long detail, ByteReader piece, int uses) {
+  private void add(int hash, int object, long detail, ByteReader piece, long usesAndNews) {
     if (entryCount + 1 > MAX_LOAD * slots.length) {
       rebuild(usedSlots());
     }
@@ -123,7 +175,7 @@ final class CacheShard {
       return;
     }
     entryCount += slots[index] == 0 ? 1 : 0;
-    slots[index] = placed(uses * ONE_USE | Integer.toUnsignedLong(hash), entries.size());
+    slots[index] = placed(usesAndNews | Integer.toUnsignedLong(hash), entries.size());
     ByteWriter name = new ByteWriter(32);
     name.writeVarInt(object);
     name.writeVarLong(detail);
@@ -190,13 +242,19 @@ final class CacheShard {
     if (slot == 0) {
       return null;
     }
+    ByteReader entry = entryAt(slot);
+    return entry.readVarInt() == object && entry.readVarLong() == detail ? entry : null;
+  }
+
+  /** A copy of what follows an entry's length. */
+  private ByteReader entryAt(long slot) {
     int length = entries.readVarInt(offsetOf(slot));
     int sizeBytes = ByteWriter.varIntBytes(length) + length;
     byte[] copy = new byte[sizeBytes + Page.TRAILER_BYTES];
     entries.read(offsetOf(slot), copy, sizeBytes);
     ByteReader entry = new ByteReader(copy, 0, sizeBytes);
     entry.readVarInt();
-    return entry.readVarInt() == object && entry.readVarLong() == detail ? entry : null;
+    return entry;
   }
 
   /** The slot with a hash, or the empty one where it would go. */
@@ -263,7 +321,8 @@ final class CacheShard {
   }
 
   private static long usedAgain(long slot) {
-    return usesOf(slot) == MAX_USES ? slot : slot + ONE_USE;
+    int uses = usesOf(slot);
+    return uses == MAX_USES ? slot : (slot + ONE_USE) | ((uses & (uses + 1)) == 0 ? NEWS : 0);
   }
 
   private static long aged(long slot) {

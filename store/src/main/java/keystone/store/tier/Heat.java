@@ -13,9 +13,10 @@ public final class Heat {
   private volatile boolean pinned;
   private volatile boolean standby;
   private volatile boolean successor;
+  private volatile boolean awaitsHotData;
   private final List<Runnable> evictionListeners = new CopyOnWriteArrayList<>();
 
-  /** Whether the last plan kept something of the partition resident. Guarded by {@link Tiers}. */
+  /** Whether the last plan kept something of the partition resident. Guarded by the table. */
   boolean favoured;
 
   /** Counts a sampled read. Any thread. */
@@ -36,6 +37,15 @@ public final class Heat {
   /** Says that this is the replica that they turn to first when it does not. */
   public void setSuccessor(boolean isSuccessor) {
     successor = isSuccessor;
+  }
+
+  /** Says that the primary has yet to tell what is being read, so the copy cannot be warm. */
+  public void setAwaitsHotData(boolean awaits) {
+    awaitsHotData = awaits;
+  }
+
+  boolean awaitsHotData() {
+    return awaitsHotData;
   }
 
   boolean isSuccessor() {

@@ -3,6 +3,7 @@ package keystone.store.tier;
 import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.store.column.Shape;
 import keystone.store.page.Page;
 import keystone.store.segment.BlockIndex;
 import keystone.store.segment.ListTag;
@@ -87,12 +88,23 @@ final class Piece {
         new Cut(new VertexKey().set(vertex), list, footer, block.sizeBytes()));
   }
 
-  static long hashOfList(Segment segment, VertexKey vertex, int list) {
+  static long hashOfList(StoredObject segment, VertexKey vertex, int list) {
     return VertexHash.of(segment.number, VertexHash.mix(vertex.hash() + list));
   }
 
   static long hashOfPage(StoredObject object, long offset) {
     return VertexHash.of(object.number, offset);
+  }
+
+  /** The hash that a cached piece of another node has on this one. */
+  static long hashOf(StoredObject object, long detail, ByteReader bytes) {
+    if (PieceCache.isList(detail)) {
+      VertexRecord record = new VertexRecord().wrap(bytes.array(), bytes.position(), new Shape[0]);
+      return hashOfList(object, record.readKey(new VertexKey()), PieceCache.listOf(detail));
+    }
+    return PieceCache.isPage(detail)
+        ? hashOfPage(object, PieceCache.offsetOf(detail))
+        : RowGroup.hash(object, detail);
   }
 
   boolean isPage(StoredObject other, long otherOffset) {

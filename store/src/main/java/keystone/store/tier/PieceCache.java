@@ -46,6 +46,22 @@ final class PieceCache {
     return group << 2 | 2;
   }
 
+  static boolean isPage(long detail) {
+    return (detail & 3) == 0;
+  }
+
+  static boolean isList(long detail) {
+    return (detail & 3) == 1;
+  }
+
+  static long offsetOf(long pageDetail) {
+    return pageDetail >>> 2;
+  }
+
+  static int listOf(long listDetail) {
+    return (int) (listDetail >> 2) + ListTag.ALL;
+  }
+
   /**
    * A copy of a piece, with the padding that unpacking needs after it, or null. For a list, the
    * caller must still check that it is its vertex's.
@@ -63,6 +79,23 @@ final class PieceCache {
     if (piece.remaining() < share / 2) {
       shardOf(hash).offer((int) hash, object, detail, piece, share, isWanted);
     }
+  }
+
+  /** The same for a piece that has not been read here, as if it had had so many uses. */
+  void expect(long hash, int object, long detail, ByteReader piece, int uses) {
+    int share = shareBytes;
+    if (piece.remaining() < share / 2) {
+      shardOf(hash).expect((int) hash, object, detail, piece, uses, share, isWanted);
+    }
+  }
+
+  int shardCount() {
+    return shards.length;
+  }
+
+  /** See {@link CacheShard#giveHot}. */
+  void giveHot(int shard, boolean whole, IntPredicate ofObject, CacheShard.Taker taker) {
+    shards[shard].giveHot(whole, ofObject, taker);
   }
 
   /** Shrinks only as many shards as it must. The others do so when they are next added to. */

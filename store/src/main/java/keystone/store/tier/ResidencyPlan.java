@@ -186,6 +186,10 @@ final class ResidencyPlan {
       }
     }
     addFooters(objects, canWait, footerShare, share);
+    if (spare && use == Use.SUCCESSOR) {
+      // The primary's hot lists cannot be read without them.
+      addFooters(objects, object -> object.hasToldPieces, FOOTER_SHARE, share);
+    }
     if (!unread && !mostlyFits) {
       objects.forEach(this::addKeyPages);
     }

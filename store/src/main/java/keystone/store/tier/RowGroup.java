@@ -60,7 +60,7 @@ final class RowGroup {
     return PieceCache.detailOfRows(blockOffset << LABEL_BITS | label);
   }
 
-  private static long hash(StoredObject object, long detail) {
+  static long hash(StoredObject object, long detail) {
     return VertexHash.of(object.number, detail);
   }
 

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
+import keystone.blob.cache.Rank;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.store.manifest.SegmentRef.Age;
@@ -31,11 +32,17 @@ public abstract class StoredObject {
   /** What a segment's key pages and footer take, once the footer has been read. They come last. */
   volatile long endBytes;
 
+  // Written by HotData.
+  volatile boolean hasToldPieces;
+
+  /** How much of it the primary last had in memory or on disk, if that is another node. */
+  volatile long bytesAtPrimary = Long.MAX_VALUE;
+
   // Set before the handle is shared. It is never reused on this node.
   int number;
   Heat heat = new Heat();
 
-  // Guarded by the Tiers that made the handle.
+  // Guarded by the ObjectTable that made the handle.
   int users;
   int pins;
   int idleRounds;
@@ -49,13 +56,13 @@ public abstract class StoredObject {
   /** Null unless the disk cache has been asked for a copy. */
   @Nullable CompletableFuture<Void> diskCopy;
 
-  boolean essentialOnDisk;
+  Rank diskRank = Rank.SPARE;
+  int roundsNextInLine;
   boolean endOnDisk;
 
   /** What the last plan made of it, or null before the first. */
   ResidencyPlan.@Nullable Choice planned;
 
-  int unwantedRounds;
   int residentRounds;
 
   volatile boolean dropped;

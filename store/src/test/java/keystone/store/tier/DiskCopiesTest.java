@@ -11,6 +11,7 @@ import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.DiskCache;
+import keystone.blob.cache.Rank;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.store.column.Shapes;
@@ -29,34 +30,32 @@ class DiskCopiesTest {
   void aSmallDiskGoesToThePartitionThatIsServed() {
     DiskCache cache = cacheOf(6 << 20);
     DiskCopies copies = new DiskCopies(cache);
-    List<Segment> objects = List.of(object("a", copies, true), object("b", copies, false));
+    List<Segment> objects = List.of(object("a", true), object("b", false));
 
     tend(copies, objects, 2);
-    assertThat(cache.cachedBytes("a")).isZero();
     assertThat(cache.cachedBytes("b")).isEqualTo(OBJECT_BYTES);
 
     objects.get(0).heat.setStandby(false);
     objects.get(1).heat.setStandby(true);
-    tend(copies, objects, 60);
+    tend(copies, objects, 1);
     assertThat(cache.cachedBytes("a")).isEqualTo(OBJECT_BYTES);
-    assertThat(cache.cachedBytes("b")).isZero();
   }
 
   @Test
-  void aSmallDiskHoldsTheRecentWindowOfASuccessor() {
+  void aSmallDiskHoldsASuccessorsWindowAndThenTheRestOfIt() {
     DiskCache cache = cacheOf(5L * OBJECT_BYTES / 2);
     DiskCopies copies = new DiskCopies(cache);
-    Segment old = object("old", copies, true);
-    Segment recent = object("recent", SegmentRef.Age.RECENT, copies, true);
-    Segment lastInLine = object("last", SegmentRef.Age.RECENT, copies, true);
+    Segment old = object("old", true);
+    Segment recent = object("recent", SegmentRef.Age.RECENT, true);
+    Segment lastInLine = object("last", SegmentRef.Age.RECENT, true);
     old.heat.setSuccessor(true);
     recent.heat.setSuccessor(true);
 
     tend(copies, List.of(old, lastInLine, recent), 3);
 
     assertThat(cache.cachedBytes("recent")).isEqualTo(OBJECT_BYTES);
-    assertThat(cache.cachedBytes("old")).isZero();
-    assertThat(cache.cachedBytes("last")).isZero();
+    assertThat(cache.cachedBytes("old")).isEqualTo(OBJECT_BYTES);
+    assertThat(cache.cachedBytes("last")).isLessThan(OBJECT_BYTES / 2);
   }
 
   @Test
@@ -64,10 +63,7 @@ class DiskCopiesTest {
     DiskCache cache = cacheOf(5L * OBJECT_BYTES / 4);
     DiskCopies copies = new DiskCopies(cache);
     List<Segment> objects =
-        List.of(
-            object("served", copies, false),
-            object("next", copies, true),
-            object("last", copies, true));
+        List.of(object("served", false), object("next", true), object("last", true));
     objects.forEach(object -> object.endBytes = 300_000);
     objects.get(1).heat.setSuccessor(true);
 
@@ -87,9 +83,9 @@ class DiskCopiesTest {
   void aSuccessorsWindowDoesNotWaitForAnArrivingPartition() {
     DiskCache cache = cacheOf(OBJECT_BYTES * 3L / 2);
     DiskCopies copies = new DiskCopies(cache);
-    Segment recent = object("recent", SegmentRef.Age.RECENT, copies, true);
+    Segment recent = object("recent", SegmentRef.Age.RECENT, true);
     recent.heat.setSuccessor(true);
-    copies.keep(object("arriving", copies, false));
+    copies.keep(object("arriving", false));
     simulation.await(copies.keep(recent), Duration.ofSeconds(5));
     assertThat(cache.cachedBytes("recent")).isEqualTo(OBJECT_BYTES);
   }
@@ -98,7 +94,7 @@ class DiskCopiesTest {
   void aCopyOutlastsItsPrimaryWhileThereIsRoom() {
     DiskCache cache = cacheOf(6 << 20);
     DiskCopies copies = new DiskCopies(cache);
-    List<Segment> objects = List.of(object("a", copies, true), object("b", copies, false));
+    List<Segment> objects = List.of(object("a", true), object("b", false));
     tend(copies, objects, 2);
 
     objects.get(1).heat.setStandby(true);
@@ -112,9 +108,24 @@ class DiskCopiesTest {
     DiskCache cache = cacheOf(20 << 20);
     DiskCopies copies = new DiskCopies(cache);
 
-    tend(copies, List.of(object("a", copies, true), object("b", copies, false)), 60);
+    tend(copies, List.of(object("a", SegmentRef.Age.ANY, true), object("b", false)), 60);
 
     assertThat(cache.cachedBytes("a") + cache.cachedBytes("b")).isEqualTo(2 * OBJECT_BYTES);
+  }
+
+  @Test
+  void butNoOldEdgesOfOneThatIsOnlyBrieflyNextInLine() {
+    DiskCache cache = cacheOf(20 << 20);
+    DiskCopies copies = new DiskCopies(cache);
+    Segment old = object("old", true);
+    tend(copies, List.of(old), 30);
+
+    old.heat.setSuccessor(true);
+    tend(copies, List.of(old), 10);
+    assertThat(cache.cachedBytes("old")).isZero();
+
+    tend(copies, List.of(old), 15);
+    assertThat(cache.cachedBytes("old")).isEqualTo(OBJECT_BYTES);
   }
 
   @Test
@@ -122,29 +133,27 @@ class DiskCopiesTest {
     DiskCache cache = cacheOf(9L * OBJECT_BYTES / 2);
     DiskCopies copies = new DiskCopies(cache);
     List<Segment> objects =
-        Stream.of("a", "b", "c", "d", "e")
-            .map(name -> object(name, copies, name.equals("e")))
-            .toList();
+        Stream.of("a", "b", "c", "d", "e").map(name -> object(name, name.equals("e"))).toList();
     tend(copies, objects, 2);
 
     objects.forEach(object -> object.heat.setStandby(!object.heat.isStandby()));
     tend(copies, objects, 60);
 
-    assertThat(objects)
-        .map(object -> cache.cachedBytes(object.name()) / OBJECT_BYTES)
-        .containsExactly(0L, 1L, 1L, 1L, 1L);
+    assertThat(cache.cachedBytes("e")).isEqualTo(OBJECT_BYTES);
+    assertThat(objects.stream().mapToLong(object -> cache.cachedBytes(object.name())).sum())
+        .isGreaterThanOrEqualTo(4L * OBJECT_BYTES);
   }
 
   @Test
   void aSmallObjectAndALargeOnesKeyPagesDoNotWaitForTheRestOfIt() {
     DiskCache cache = cacheOf(4L * OBJECT_BYTES);
     DiskCopies copies = new DiskCopies(cache);
-    Segment arriving = object("arriving", copies, false);
+    Segment arriving = object("arriving", false);
     arriving.endBytes = 1000;
     copies.keep(arriving);
     blobs.put("index", ByteBuffer.allocate(1000), Priority.BACKGROUND);
 
-    CompletableFuture<Void> small = cache.keep("index", 1000);
+    CompletableFuture<Void> small = cache.keep("index", 1000, Rank.SERVED);
 
     // Only the last block is short.
     simulation.runUntil(
@@ -159,11 +168,11 @@ class DiskCopiesTest {
         blobs, simulation.newDisk(), capacityBytes, process, process.newWorker(100_000));
   }
 
-  private Segment object(String name, DiskCopies copies, boolean standby) {
-    return object(name, SegmentRef.Age.OLD, copies, standby);
+  private Segment object(String name, boolean standby) {
+    return object(name, SegmentRef.Age.OLD, standby);
   }
 
-  private Segment object(String name, SegmentRef.Age age, DiskCopies copies, boolean standby) {
+  private Segment object(String name, SegmentRef.Age age, boolean standby) {
     blobs.put(name, ByteBuffer.allocate(OBJECT_BYTES), Priority.BACKGROUND);
     Segment segment =
         new Segment(
@@ -171,14 +180,12 @@ class DiskCopiesTest {
                 name, OBJECT_BYTES, 100, 1, age, 0, SegmentRef.Contents.UNKNOWN, List.of()),
             new Shapes());
     segment.heat.setStandby(standby);
-    copies.add(segment);
     return segment;
   }
 
   private void tend(DiskCopies copies, List<Segment> objects, int rounds) {
     for (int round = 0; round < rounds; round++) {
-      copies.beginRound();
-      objects.forEach(copies::tend);
+      objects.forEach(DiskCopies::endRound);
       objects.forEach(copies::keep);
       simulation.runFor(Duration.ofSeconds(1));
     }

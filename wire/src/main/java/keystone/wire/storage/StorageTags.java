@@ -24,6 +24,8 @@ public final class StorageTags {
   public static final int JOIN_REPLY = 83;
   public static final int IMAGE_CHUNK = 84;
   public static final int IMAGE_REPLY = 85;
+  public static final int HOT_DATA = 100;
+  public static final int HOT_DATA_REPLY = 101;
 
   // Between an operator's tool and a node.
   public static final int NODE_STATUS = 96;
