@@ -21,7 +21,7 @@ record HeldMessage(Receiver receiver, Peer from, int tag, ByteReader body) imple
 
   /** About how much of the heap it takes to hold a message. */
   static long weight(ByteReader body) {
-    return OVERHEAD_BYTES + body.remaining();
+    return (long) OVERHEAD_BYTES + body.remaining();
   }
 
   @Override
