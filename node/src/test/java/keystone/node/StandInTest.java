@@ -57,7 +57,7 @@ final class StandInTest {
     assertThat(copiedToDisk).containsAnyElementsOf(old);
   }
 
-  /** A cache with no room, which notes the objects that it is asked to make room for. */
+  /** A cache with no room, which notes the objects that it is asked to keep as served. */
   private BlobStore watched(BlobStore store) {
     CachingBlobStore full = CachingBlobStore.none(store);
     return (BlobStore)
@@ -65,8 +65,7 @@ final class StandInTest {
             getClass().getClassLoader(),
             new Class<?>[] {CachingBlobStore.class},
             (_, method, arguments) -> {
-              if (method.getName().equals("keep")
-                  && ((Rank) arguments[2]).compareTo(Rank.SERVED) <= 0) {
+              if (method.getName().equals("keep") && arguments[2].equals(Rank.SERVED)) {
                 copiedToDisk.add(arguments[0]);
               }
               return method.invoke(full, arguments);

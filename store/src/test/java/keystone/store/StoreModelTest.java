@@ -32,6 +32,7 @@ import keystone.store.testing.ModelGraph;
 import keystone.store.testing.RandomData;
 import keystone.store.testing.RandomReads;
 import keystone.store.testing.TestStore;
+import keystone.store.tier.Heats;
 import keystone.store.tier.HotData;
 import keystone.store.tier.PartialLoads;
 import org.jspecify.annotations.Nullable;
@@ -365,36 +366,45 @@ class StoreModelTest {
       StoreSettings roomy = StoreSettings.withMemory(64 << 20);
       TestStore primary = new TestStore(roomy);
       TestStore successor = new TestStore(roomy);
-      primary.restart(test.blobs.through(primary.process), _ -> {});
-      successor.restart(
-          test.blobs.through(successor.process),
-          store -> store.newPartition(1, 1).install(earlier));
+      // Having saved its heat, a node loads nothing until a round has found room for it.
+      byte[] heat = new Heats().save();
+      primary.restart(test.blobs.through(primary.process), store -> store.restoreHeat(heat));
+      successor.restart(test.blobs.through(successor.process), store -> store.restoreHeat(heat));
+      successor.store.newPartition(1, 1).install(earlier);
       primary.partition.install(manifest);
       successor.partition.install(manifest);
       List<RandomReads.Request> requests =
           Stream.generate(new RandomReads(data)::next).limit(40).toList();
-      coldReadsOf(requests, primary);
+      long untold = coldReadsOf(requests, primary);
       long leftOver = coldReadsOf(requests, primary);
 
-      HotData.Step step =
-          primary.await(primary.store.giveHotData(List.of(primary.partition), 0, true, true));
-      successor.await(successor.store.takeHotData(step.data()).thenApply(_ -> true));
+      int from = 0;
+      do {
+        HotData.Step step =
+            primary.await(primary.store.giveHotData(List.of(primary.partition), from, true, true));
+        successor.await(successor.store.takeHotData(step.data()).thenApply(_ -> true));
+        from = step.next();
+      } while (from > 0);
 
       long footers = manifest.objectNames().size();
-      assertThat(coldReadsOf(requests, successor)).isLessThanOrEqualTo(leftOver + footers);
+      long told = coldReadsOf(requests, successor);
+      assertThat(told).isLessThan(untold).isLessThanOrEqualTo(leftOver + footers);
     }
 
+    /** Checks every answer. What a scan reads is not cached, so it does not count. */
     private long coldReadsOf(List<RandomReads.Request> requests, TestStore node) {
       long version = node.partition.manifest().version();
-      long before = node.store.status().coldReads();
+      long count = 0;
       for (RandomReads.Request request : requests) {
+        long before = node.store.status().coldReads();
         ExpectedRows.check(
             graphAt(version),
             request.spec(),
             request.input(),
             node.read(request.spec(), request.input(), version, List.of(), () -> {}));
+        count += request.spec().isScan() ? 0 : node.store.status().coldReads() - before;
       }
-      return node.store.status().coldReads() - before;
+      return count;
     }
 
     void read() {
