@@ -121,6 +121,7 @@ public final class ProxyServer implements Server, Monitored {
       loads.add(() ->
           new ActiveLoops.Load(
               loop.busyNanos(),
+              loop.cpuNanos(),
               proxyLoop.readCounts().workNanos() / Math.max(1, core.nodeCount()),
               proxyLoop.queuedStatements(),
               proxyLoop.longSlices()));

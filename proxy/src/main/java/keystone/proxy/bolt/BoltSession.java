@@ -343,8 +343,8 @@ final class BoltSession {
   private void endTransaction() {
     if (transaction != null) {
       transaction.close();
+      member.transactionEnded(loop.nowNanos() - beganNanos - transaction.idleNanos());
       transaction = null;
-      member.transactionEnded(loop.nowNanos() - beganNanos);
     }
   }
 }

@@ -38,6 +38,7 @@ final class TransactionBlock {
 
   private long statementCount;
   private long version;
+  private long idleNanos;
 
   TransactionBlock(Mode mode, Supplier<Transaction> begin, ResultStream.Outlet outlet) {
     this.mode = mode;
@@ -105,9 +106,19 @@ final class TransactionBlock {
     List.copyOf(transactions).forEach(transaction -> transaction.terminate(reason));
   }
 
+  /** As {@link Transaction#idleNanos}, of those that have been closed. */
+  long idleNanos() {
+    return idleNanos;
+  }
+
   void close() {
-    transactions.forEach(Transaction::close);
+    transactions.forEach(this::close);
     outlet.memory().shrinkTo(0);
+  }
+
+  private void close(Transaction ended) {
+    idleNanos += ended.idleNanos();
+    ended.close();
   }
 
   private Transaction beginTransaction() {
@@ -129,7 +140,7 @@ final class TransactionBlock {
       version = Math.max(version, own.version());
       if (consumed) {
         transactions.remove(own);
-        own.close();
+        close(own);
       }
     }
   }

@@ -147,6 +147,11 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   }
 
   @Override
+  public long idleNanos() {
+    return lifeline.idleNanos();
+  }
+
+  @Override
   public void awaitClient(BooleanSupplier ready) {
     TransactionMeter meter = attempts.meter;
     boolean wasRunning = meter.stop();

@@ -55,6 +55,9 @@ public interface Transaction extends AutoCloseable {
   /** The version that it committed at if it wrote, or else the one that it read, or else 0. */
   long version();
 
+  /** The part of its life that tells of the cluster's delays, and not of its own size. */
+  long idleNanos();
+
   /**
    * Waits for a slow client without counting as running. Whoever makes the condition true unparks
    * the fiber. Throws if the transaction is terminated meanwhile.

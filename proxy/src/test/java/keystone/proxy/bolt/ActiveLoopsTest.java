@@ -15,6 +15,7 @@ class ActiveLoopsTest {
   private static final long MILLI = MILLISECONDS.toNanos(1);
 
   private final long[] busyNanos = new long[LOOPS];
+  private long stalledNanos;
   private final long[] storageNanos = new long[LOOPS];
   private final long[] queued = new long[LOOPS];
   private final long[] longSlices = new long[LOOPS];
@@ -23,7 +24,12 @@ class ActiveLoopsTest {
           IntStream.range(0, LOOPS)
               .<Supplier<Load>>mapToObj(loop ->
                   () ->
-                      new Load(busyNanos[loop], storageNanos[loop], queued[loop], longSlices[loop]))
+                      new Load(
+                          busyNanos[loop] + stalledNanos,
+                          busyNanos[loop],
+                          storageNanos[loop],
+                          queued[loop],
+                          longSlices[loop]))
               .toList(),
           0);
   private final List<Member> members =
@@ -54,6 +60,15 @@ class ActiveLoopsTest {
     }
     offer(0.1, 3000);
     assertThat(active.count()).isOne();
+  }
+
+  @Test
+  void aHostThatKeepsWithholdingTheCoresActivatesNone() {
+    for (int i = 0; i < 200; i++) {
+      stalledNanos += 10 * MILLI;
+      offer(0.3, 20);
+      assertThat(active.count()).isOne();
+    }
   }
 
   @Test

@@ -180,6 +180,11 @@ final class CountingDatabase implements Database {
     }
 
     @Override
+    public long idleNanos() {
+      return lifeline.idleNanos();
+    }
+
+    @Override
     public void awaitClient(BooleanSupplier ready) {
       lifeline.await(ready);
     }

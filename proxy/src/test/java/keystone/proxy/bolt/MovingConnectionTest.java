@@ -51,7 +51,7 @@ class MovingConnectionTest {
       Database database = databases.get(services.size());
       services.add(new BoltConnection.Service(loop, loop.eventLoop(), database, budget, 1));
     }
-    ActiveLoops.Load idle = new ActiveLoops.Load(0, 0, 0, 0);
+    ActiveLoops.Load idle = new ActiveLoops.Load(0, 0, 0, 0, 0);
     ActiveLoops active = new ActiveLoops(List.of(() -> idle, () -> idle), System.nanoTime());
     Channel server =
         Sockets.listen(

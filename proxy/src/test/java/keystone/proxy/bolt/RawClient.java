@@ -73,7 +73,8 @@ final class RawClient {
         List.of(
             new BoltConnection.Service(
                 loop, channel.eventLoop(), database, budget, SILENCE_SECONDS)),
-        new ActiveLoops(List.of(() -> new ActiveLoops.Load(0, 0, 0, 0)), loop.nowNanos()).join(0),
+        new ActiveLoops(List.of(() -> new ActiveLoops.Load(0, 0, 0, 0, 0)), loop.nowNanos())
+            .join(0),
         ORIGINS);
   }
 

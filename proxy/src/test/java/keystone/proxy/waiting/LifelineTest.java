@@ -43,6 +43,19 @@ class LifelineTest {
     assertThat(results).containsExactly(false);
   }
 
+  @Test
+  void aWaitForTheClusterIsIdleBeyondTheWorkThatItsReadsTook() {
+    startWaiting();
+    simulation.runFor(Duration.ofMillis(80));
+    lifeline.noteAnswer(0, Duration.ofMillis(30).toNanos(), 0);
+    ready = true;
+    lifeline.wake();
+    Fiber.start(loop, () -> lifeline.sleep(Duration.ofMillis(100).toNanos()));
+    simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(Duration.ofNanos(lifeline.idleNanos())).isEqualTo(Duration.ofMillis(50));
+  }
+
   private Fiber startWaiting() {
     return Fiber.start(loop, () -> results.add(lifeline.tryAwaitCluster(Stage.OTHER, () -> ready)));
   }
