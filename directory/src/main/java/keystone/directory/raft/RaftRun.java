@@ -48,6 +48,9 @@ final class RaftRun extends StateMachineAdapter {
   private static final int APPEND_TIMEOUT_MILLIS = 2_000;
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 20_000;
 
+  /** Few enough entries that applying them hardly holds up a follower's answers. */
+  private static final int FOLLOWERS_BATCH = 8;
+
   private final Loop loop;
   private final Executor blocking;
   private final ReplicatedLog.Machine machine;
@@ -145,7 +148,7 @@ final class RaftRun extends StateMachineAdapter {
     if (request instanceof RpcRequests.AppendEntriesRequest whole) {
       watchForStall(whole);
       RpcRequests.AppendEntriesRequest append =
-          committingOnlyIfEmpty(CoveredAppends.trim(whole, snapshotEnd));
+          withCommitsBatched(CoveredAppends.trim(whole, snapshotEnd));
       RaftResponder.serve(
           loop,
           blocking,
@@ -175,11 +178,14 @@ final class RaftRun extends StateMachineAdapter {
 
   /**
    * JRaft wakes its applying thread before it acknowledges entries, and nobody waits for a follower
-   * to apply them. So it learns of commits only from heartbeats.
+   * to apply them. So it hears of commits from heartbeats, or once there are several.
    */
-  private static RpcRequests.AppendEntriesRequest committingOnlyIfEmpty(
+  private RpcRequests.AppendEntriesRequest withCommitsBatched(
       RpcRequests.AppendEntriesRequest append) {
-    return append.getEntriesCount() == 0 ? append : append.toBuilder().setCommittedIndex(0).build();
+    return append.getEntriesCount() == 0
+            || append.getCommittedIndex() - applied.index() >= FOLLOWERS_BATCH
+        ? append
+        : append.toBuilder().setCommittedIndex(0).build();
   }
 
   /** A new term would not help a member whose own disk is what holds it up. */
