@@ -28,7 +28,7 @@ import keystone.wire.directory.Placement;
 public final class Balancer {
   private static final long IDLE_PLAN_NANOS = SECONDS.toNanos(1);
 
-  /** A plan reads every placement. This keeps its share of a core small. */
+  /** A plan looks at every partition. This keeps its share of a core small. */
   private static final long GAP_PER_PARTITION_NANOS = MICROSECONDS.toNanos(15);
 
   /**
@@ -56,7 +56,8 @@ public final class Balancer {
   private final PartitionWeights weights = new PartitionWeights();
   private final NodeStandings nodes;
 
-  /** Only the plan that is under way may use it. */
+  // Only the plan that is under way may use these.
+  private final Layout layout = new Layout();
   private final PeerGraph peers = new PeerGraph();
 
   private final Moves moves = new Moves();
@@ -154,7 +155,7 @@ public final class Balancer {
     planning.execute(() -> {
       copied.weigh();
       Planner planner =
-          new Planner(image, orders, standings, keepingUp, copied, peers, random, changes);
+          new Planner(image, orders, standings, keepingUp, copied, layout, peers, random, changes);
       List<Command> commands =
           image.partitionCount() == 0 ? planner.form() : planner.improve(offered);
       List<Placement> moving = planner.foundMoving();

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import keystone.wire.directory.ClusterImage;
 
 /**
  * Which nodes would share a partition once all targets are met. A node sends each such peer its own
@@ -22,14 +21,16 @@ final class PeerGraph {
   private final List<List<Integer>> counted = new ArrayList<>();
 
   /** Counts again the partitions whose targets differ, as after a plan that was not carried out. */
-  void follow(ClusterImage image) {
-    while (shared.size() < image.nodes().size()) {
+  void follow(Layout layout, int nodes) {
+    while (shared.size() < nodes) {
       shared.add(new TreeMap<>());
     }
-    while (counted.size() < image.partitionCount()) {
+    while (counted.size() < layout.partitionCount()) {
       counted.add(List.of());
     }
-    image.placements().forEach(placement -> retarget(placement.partition(), placement.targets()));
+    for (int partition = 0; partition < layout.partitionCount(); partition++) {
+      retarget(partition, layout.targets(partition));
+    }
   }
 
   Set<Integer> peersOf(int node) {
