@@ -27,9 +27,15 @@ public final class Hold {
 
   /** Starts it, or counts its time again from now. */
   public void extend(long nowNanos) {
+    extend(nowNanos, firstNanos);
+  }
+
+  /** The same, but one that starts is no shorter than this, or than the longest. */
+  public void extend(long nowNanos, long leastNanos) {
     if (!on) {
       boolean relapse = nowNanos - untilNanos < RELAPSE_HOLDS * lengthNanos;
-      lengthNanos = relapse ? Math.min(2 * lengthNanos, MOST_HOLDS * firstNanos) : firstNanos;
+      long wantedNanos = Math.max(leastNanos, relapse ? 2 * lengthNanos : 0);
+      lengthNanos = Math.clamp(wantedNanos, firstNanos, MOST_HOLDS * firstNanos);
       on = true;
     }
     untilNanos = nowNanos + lengthNanos;

@@ -41,11 +41,20 @@ public final class Judge {
       long usualLostNanos) {
     /** Whether its lapses add up to a fault, however short each is. */
     public boolean isHabitual() {
-      return habitNanos > Math.max(RECENT_NANOS / FEW, STANDING_OUT * usualLostNanos);
+      long usualNanos = Math.max(usualLostNanos, patienceNanos);
+      return habitNanos > Math.max(RECENT_NANOS / FEW, STANDING_OUT * usualNanos);
     }
 
     public boolean isWorthRemedy() {
-      return lapseNanos >= patienceNanos || isHabitual();
+      return lapseNanos >= patienceNanos || silenceNanos > silencePatienceNanos || isHabitual();
+    }
+
+    /**
+     * How long it must give no cause, at least, once the remedy is taken. Where lapses are long,
+     * one that outlasts them is a sign of a crowded host, which will stay so for a while.
+     */
+    public long leastHoldNanos() {
+      return FEW * patienceNanos;
     }
   }
 
@@ -71,7 +80,7 @@ public final class Judge {
 
   private Judge() {}
 
-  /** Applies P10 to P10c. */
+  /** Applies P10 to P10c, and P10f. */
   public static Verdict decide(Evidence node) {
     Tally zone = node.zone;
     Tally all = node.cluster;
