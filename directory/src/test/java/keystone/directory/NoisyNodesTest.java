@@ -37,25 +37,38 @@ final class NoisyNodesTest {
 
   @Test
   void aFewUsualLapsesAreNoHabitButManyAre() {
-    for (int lapse = 0; lapse < 5; lapse++) {
-      assertThat(millisUntilBenched(3, LAPSE_MILLIS, SHORT_STALLS)).isNegative();
-      cluster.runMillis(300);
-    }
-    for (int lapse = 0; lapse < 3; lapse++) {
-      millisUntilBenched(3, LAPSE_MILLIS, SHORT_STALLS);
-      cluster.runMillis(300);
-    }
+    haveUsualLapses(5);
+    assertThat(isBenched(3)).isFalse();
+
+    haveUsualLapses(6);
     assertThat(isBenched(3)).isTrue();
   }
 
   @Test
-  void oneThatOutlastsThemStaysOutForSeconds() {
-    assertThat(millisUntilBenched(3, 2 * LAPSE_MILLIS, SHORT_STALLS)).isGreaterThan(LAPSE_MILLIS);
+  void aRunOfTwiceTheUsualLengthIsWaitedOutAndALastingOneIsNot() {
+    assertThat(millisUntilBenched(3, 3 * LAPSE_MILLIS, SHORT_STALLS))
+        .isBetween(2 * LAPSE_MILLIS, 1_550);
 
-    cluster.runMillis(5_000);
-    assertThat(isBenched(3)).isTrue();
-    cluster.runMillis(5_000);
+    cluster.runMillis(1_000);
     assertThat(isBenched(3)).isFalse();
+  }
+
+  @Test
+  void oneThatHasHadOtherLapsesLatelyStaysOutForSeconds() {
+    haveUsualLapses(2);
+    millisUntilBenched(3, 3 * LAPSE_MILLIS, SHORT_STALLS);
+
+    cluster.runMillis(4_000);
+    assertThat(isBenched(3)).isTrue();
+    cluster.runMillis(4_000);
+    assertThat(isBenched(3)).isFalse();
+  }
+
+  private void haveUsualLapses(int count) {
+    for (int lapse = 0; lapse < count; lapse++) {
+      millisUntilBenched(3, LAPSE_MILLIS, SHORT_STALLS);
+      cluster.runMillis(300);
+    }
   }
 
   /** Has two nodes complain of it for so long. Returns -1 if it is not benched meanwhile. */

@@ -50,11 +50,11 @@ public final class Judge {
     }
 
     /**
-     * How long it must give no cause, at least, once the remedy is taken. Where lapses are long,
-     * one that outlasts them is a sign of a crowded host, which will stay so for a while.
+     * How long it must give no cause, at least, once the remedy is taken. Lapses that keep coming
+     * are a sign of a crowded host, which will stay so for a while.
      */
     public long leastHoldNanos() {
-      return FEW * patienceNanos;
+      return FEW * Math.min(habitNanos, patienceNanos);
     }
   }
 
@@ -137,6 +137,15 @@ public final class Judge {
       }
     }
     return bestNanos;
+  }
+
+  /**
+   * The patience with lapses that are runs of stalls. A peer answers between those, so a wait that
+   * is longer than they need does about half the harm that {@link #patienceNanos} reckons with.
+   */
+  static long runsPatienceNanos(Remedy remedy, long forLapsesNanos, long forSilencesNanos) {
+    long beyondNanos = Math.max(0, forLapsesNanos - forSilencesNanos);
+    return Math.min(forLapsesNanos + beyondNanos, remedy.mostPatienceNanos());
   }
 
   /**

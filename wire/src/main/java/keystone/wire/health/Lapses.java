@@ -49,6 +49,11 @@ public final class Lapses {
       return lastNanos - firstNanos;
     }
 
+    /** One whose reports gave no silence may have been a single stall. */
+    long silenceOrLengthNanos() {
+      return silenceNanos > 0 ? silenceNanos : lengthNanos();
+    }
+
     /** It had been late by a margin before the first report. */
     long lostNanos() {
       return lengthNanos() + WRITE_MARGIN_NANOS;
@@ -191,16 +196,21 @@ public final class Lapses {
         || (!samples.isEmpty() && nowNanos - samples.getFirst().lastNanos > remedy.memoryNanos())) {
       samples.removeFirst();
     }
-    patienceNanos = patienceWith(Lapse::lengthNanos, nowNanos);
-    silencePatienceNanos = patienceWith(Lapse::silenceNanos, nowNanos);
+    long forSilencesNanos = learntNanos(Lapse::silenceOrLengthNanos);
+    long forLapsesNanos =
+        Judge.runsPatienceNanos(remedy, learntNanos(Lapse::lengthNanos), forSilencesNanos);
+    patienceNanos = forNewcomer(forLapsesNanos, nowNanos);
+    silencePatienceNanos = forNewcomer(forSilencesNanos, nowNanos);
     long[] lost = peers.stream().mapToLong(peer -> peer.lostNanos).sorted().toArray();
     usualLostNanos = lost.length == 0 ? 0 : lost[(lost.length - 1) * 3 / 4];
   }
 
-  private long patienceWith(ToLongFunction<Lapse> measure, long nowNanos) {
-    long learntNanos =
-        Judge.patienceNanos(
-            remedy, peers.size(), samples.stream().mapToLong(measure).sorted().toArray());
+  private long learntNanos(ToLongFunction<Lapse> measure) {
+    return Judge.patienceNanos(
+        remedy, peers.size(), samples.stream().mapToLong(measure).sorted().toArray());
+  }
+
+  private long forNewcomer(long learntNanos, long nowNanos) {
     return tookOverAtNanos == null
         ? learntNanos
         : Math.max(learntNanos, newcomersPatienceNanos(learntNanos, nowNanos - tookOverAtNanos));
