@@ -13,7 +13,7 @@ record HeldMessage(Receiver receiver, Peer from, int tag, ByteReader body) imple
   static final long MAX_QUEUED_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(HeldMessage.class);
-  private static final int OVERHEAD_BYTES = 128;
+  private static final long OVERHEAD_BYTES = 128;
 
   HeldMessage {
     body = body.copyOfRest();
