@@ -15,7 +15,6 @@ final class NoisyNodesTest {
   private static final int NODES = 24;
   private static final int GAP_MILLIS = 25;
   private static final int LAPSE_MILLIS = 700;
-  private static final LongUnaryOperator SHORT_STALLS = millis -> 25 + millis % 50;
 
   private final SimulatedCluster cluster = SimulatedCluster.ofNodes(NODES, NODES);
 
@@ -23,11 +22,11 @@ final class NoisyNodesTest {
   void learnWhatIsUsual() {
     cluster.runMillis(120_000);
     for (int turn = 0; turn < 2 * NODES; turn++) {
-      millisUntilBenched(2 + turn % (NODES - 2), LAPSE_MILLIS, SHORT_STALLS);
+      millisUntilBenched(2 + turn % (NODES - 2), LAPSE_MILLIS, NoisyNodesTest::shortStalls);
       cluster.runMillis(300);
     }
     cluster.runMillis(20_000);
-    assertThat(millisUntilBenched(2, LAPSE_MILLIS, SHORT_STALLS)).isNegative();
+    assertThat(millisUntilBenched(2, LAPSE_MILLIS, NoisyNodesTest::shortStalls)).isNegative();
   }
 
   @Test
@@ -46,7 +45,7 @@ final class NoisyNodesTest {
 
   @Test
   void aRunOfTwiceTheUsualLengthIsWaitedOutAndALastingOneIsNot() {
-    assertThat(millisUntilBenched(3, 3 * LAPSE_MILLIS, SHORT_STALLS))
+    assertThat(millisUntilBenched(3, 3 * LAPSE_MILLIS, NoisyNodesTest::shortStalls))
         .isBetween(2 * LAPSE_MILLIS, 1_550);
 
     cluster.runMillis(1_000);
@@ -56,7 +55,7 @@ final class NoisyNodesTest {
   @Test
   void oneThatHasHadOtherLapsesLatelyStaysOutForSeconds() {
     haveUsualLapses(2);
-    millisUntilBenched(3, 3 * LAPSE_MILLIS, SHORT_STALLS);
+    millisUntilBenched(3, 3 * LAPSE_MILLIS, NoisyNodesTest::shortStalls);
 
     cluster.runMillis(4_000);
     assertThat(isBenched(3)).isTrue();
@@ -64,9 +63,13 @@ final class NoisyNodesTest {
     assertThat(isBenched(3)).isFalse();
   }
 
+  private static long shortStalls(long millis) {
+    return 25 + millis % 50;
+  }
+
   private void haveUsualLapses(int count) {
     for (int lapse = 0; lapse < count; lapse++) {
-      millisUntilBenched(3, LAPSE_MILLIS, SHORT_STALLS);
+      millisUntilBenched(3, LAPSE_MILLIS, NoisyNodesTest::shortStalls);
       cluster.runMillis(300);
     }
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
+import keystone.directory.state.Session;
 import keystone.wire.directory.PartitionRequest;
 
 /**
@@ -23,7 +24,8 @@ final class ExpiredSessions {
 
   /** Takes a confirmation that names the current epoch. It stays true whatever happens later. */
   void confirm(PartitionRequest.ConfirmClean confirmation) {
-    if (state.image().expiredSessions().contains(confirmation.session())) {
+    Session session = state.sessions().get(confirmation.session());
+    if (session != null && session.phase() == Session.Phase.EXPIRED) {
       confirmed
           .computeIfAbsent(confirmation.session(), _ -> new BitSet())
           .set(confirmation.partition());
