@@ -2,7 +2,6 @@ package keystone.proxy.commit;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +17,6 @@ import keystone.model.change.UsedKeys;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.Listing;
-import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.WrittenValues;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +32,13 @@ public final class Commit {
 
   final TransactionId id;
   final long snapshot;
+  final long openedAtNanos;
   long fenceVersion;
   final List<Listing> outliers;
   final List<Listing> values;
   final Lifeline lifeline;
   final Participant[] participants;
   private final Collection<List<Change>> shares;
-  private final List<LogPosition> replicated = new ArrayList<>();
   Phase phase = Phase.PREPARING;
 
   /** Whether it may be sent again after a change of the schema that does not concern it (C5). */
@@ -61,7 +59,9 @@ public final class Commit {
       Snapshot planned,
       List<Listing> outliers,
       SortedMap<Integer, List<Change>> partitions,
-      Lifeline lifeline) {
+      Lifeline lifeline,
+      long nowNanos) {
+    this.openedAtNanos = nowNanos;
     this.shares = partitions.values();
     this.id = planned.newTransactionId();
     this.snapshot = planned.version();
@@ -147,16 +147,8 @@ public final class Commit {
   }
 
   /** Returns whether that was the last. */
-  boolean noteAnswer(Participant participant, List<LogPosition> positions) {
+  boolean noteAnswer(Participant participant) {
     participant.answered = true;
-    replicated.addAll(positions);
     return --unanswered == 0;
-  }
-
-  /** Where the replicas' logs had reached, by the answers since the last call (P7). */
-  List<LogPosition> takeReplicated() {
-    List<LogPosition> taken = List.copyOf(replicated);
-    replicated.clear();
-    return taken;
   }
 }

@@ -22,6 +22,7 @@ final class CoreLinks {
   private final Network network;
   private final BiConsumer<Integer, ByteReader> replies;
   private final HealthMonitor monitor;
+  private long troubles;
   private final Int2ObjectOpenHashMap<CoreLink> byNode = new Int2ObjectOpenHashMap<>();
 
   /**
@@ -54,6 +55,7 @@ final class CoreLinks {
     @Override
     public void disconnected(Peer broken) {
       breaks++;
+      troubles++;
       health.broke();
     }
   }
@@ -63,7 +65,19 @@ final class CoreLinks {
     this.loop = loop;
     this.network = network;
     this.replies = replies;
-    this.monitor = new HealthMonitor(loop, LATE_MARGIN_NANOS, whileOverdue);
+    this.monitor =
+        new HealthMonitor(
+            loop,
+            LATE_MARGIN_NANOS,
+            () -> {
+              troubles++;
+              whileOverdue.run();
+            });
+  }
+
+  /** Rises whenever a link breaks, or is found to owe an answer for too long. */
+  long troubles() {
+    return troubles;
   }
 
   CoreLink to(NodeInfo node) {

@@ -11,6 +11,7 @@ import keystone.proxy.commit.CoreLinks.CoreLink;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Placement;
 import keystone.wire.health.HedgeBudget;
 import keystone.wire.storage.ForPrimary;
 import keystone.wire.storage.Outcome;
@@ -40,6 +41,15 @@ final class Primaries {
   private final CoreLinks links;
   private final HedgeBudget hedges = new HedgeBudget();
 
+  // What the last sweep went by.
+  private @Nullable Routing sweptRouting;
+  private long sweptTroubles;
+
+  /** Since then, a message has been refused, or could not take the usual way. */
+  private boolean troubled = true;
+
+  private long troubledAtNanos;
+
   Primaries(CoreLinks links, DirectoryAccess directory) {
     this.links = links;
     this.directory = directory;
@@ -50,32 +60,52 @@ final class Primaries {
     participant.answered = false;
     participant.resendAfterNanos = FIRST_RESEND_NANOS;
     Routing routing = directory.routing();
-    transmit(participant, routing, link(routing, participant.partition), nowNanos);
+    Placement placement = routing.image().placement(participant.partition);
+    transmit(participant, routing, placement, link(routing, placement), nowNanos);
   }
 
   /** The primary will not take the message yet, or the node is not the primary. */
   void refused(Participant participant, long retryNanos) {
     participant.resendAfterNanos = retryNanos;
+    troubled = true;
     directory.refresh();
+  }
+
+  /**
+   * Returns the age below which no commit has a resend due. While nothing goes wrong, that spares a
+   * sweep nearly all of them.
+   */
+  long beginSweep(long nowNanos) {
+    Routing routing = directory.routing();
+    boolean rerouted = !routing.equals(sweptRouting);
+    if (troubled || links.troubles() != sweptTroubles) {
+      troubledAtNanos = nowNanos;
+    }
+    sweptRouting = routing;
+    sweptTroubles = links.troubles();
+    troubled = false;
+    return rerouted || nowNanos - troubledAtNanos <= STALE_ROUTING_NANOS ? 0 : STALE_ROUTING_NANOS;
   }
 
   void resendIfDue(Participant participant, long nowNanos) {
     Routing routing = directory.routing();
-    CoreLink link = link(routing, participant.partition);
+    Placement placement = routing.image().placement(participant.partition);
+    CoreLink link = link(routing, placement);
     long ageNanos = nowNanos - participant.sentAtNanos;
     boolean broke = link.breaks != participant.linkBreaks;
+    troubled |= broke;
     if (broke || ageNanos > STALE_ROUTING_NANOS) {
       directory.refresh();
     }
-    if (routing.term(participant.partition) != participant.term
+    if (placement.term() != participant.term
         || (broke && ageNanos > AFTER_BREAK_NANOS)
         || (participant.onlyRelayed && !link.health.isLate())) {
-      transmit(participant, routing, link, nowNanos);
+      transmit(participant, routing, placement, link, nowNanos);
     } else if (ageNanos > participant.resendAfterNanos
         && link.peer.backlogBytes() < BACKLOG_BYTES) {
       participant.resendAfterNanos =
           Math.clamp(2 * participant.resendAfterNanos, FIRST_RESEND_NANOS, LAST_RESEND_NANOS);
-      transmit(participant, routing, link, nowNanos);
+      transmit(participant, routing, placement, link, nowNanos);
     } else if (link.health.isLate()
         && !participant.relayed
         && (link.health.isSlow() || hedges.hasRoom())) {
@@ -84,13 +114,15 @@ final class Primaries {
     }
   }
 
-  private void transmit(Participant participant, Routing routing, CoreLink link, long nowNanos) {
+  private void transmit(
+      Participant participant, Routing routing, Placement placement, CoreLink link, long nowNanos) {
     participant.sentAtNanos = nowNanos;
-    participant.term = routing.term(participant.partition);
+    participant.term = placement.term();
     participant.linkBreaks = link.breaks;
     participant.relayed = false;
     participant.onlyRelayed = false;
-    Message message = addressed(participant, routing);
+    troubled |= link.health.isLate();
+    Message message = addressed(participant, routing.image(), placement);
     if (message == null) {
       return;
     }
@@ -104,6 +136,7 @@ final class Primaries {
     }
     if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {
       participant.resendAfterNanos = 0;
+      troubled = true;
       return;
     }
     boolean routine = participant.resendAfterNanos == FIRST_RESEND_NANOS && !link.health.isLate();
@@ -118,7 +151,8 @@ final class Primaries {
   /** Sends the message through a backup of its partition, and returns whether one would do. */
   private boolean relay(Participant participant, Routing routing, CoreLink direct) {
     participant.relayed = true;
-    Message message = addressed(participant, routing);
+    ClusterImage image = routing.image();
+    Message message = addressed(participant, image, image.placement(participant.partition));
     if (message == null) {
       return false;
     }
@@ -142,9 +176,9 @@ final class Primaries {
    * The message for the primary's process, or null while that is down. It may then be running for
    * the cluster of which this one is a copy (W15).
    */
-  private static @Nullable Message addressed(Participant participant, Routing routing) {
-    ClusterImage image = routing.image();
-    CopyId primary = image.placement(participant.partition).primary();
+  private static @Nullable Message addressed(
+      Participant participant, ClusterImage image, Placement placement) {
+    CopyId primary = placement.primary();
     return image.isAlive(primary)
         ? requireNonNull(participant.message).addressedTo(image.process(primary))
         : null;
@@ -156,7 +190,7 @@ final class Primaries {
     return out.size();
   }
 
-  private CoreLink link(Routing routing, int partition) {
-    return links.to(routing.node(routing.primaryNode(partition)));
+  private CoreLink link(Routing routing, Placement placement) {
+    return links.to(routing.node(placement.primary().node()));
   }
 }

@@ -44,7 +44,7 @@ public record LastLabels(
 
   /** Of the stored vertices that are deleted, and whose labels can ever have changed. */
   private Map<VertexId, PropertyMap> lastMarks(List<Change> changes) {
-    if (changes.stream().noneMatch(Change.DeleteVertex.class::isInstance)) {
+    if (!deletesVertex(changes)) {
       return Map.of();
     }
     List<LabelMarks.Mark> marks = LabelMarks.all(catalog.labels(), catalog.properties());
@@ -77,6 +77,16 @@ public record LastLabels(
         row.patched(patches.getOrDefault(vertex, PropertyMap.EMPTY))
             .only(property -> LabelMarks.isMark(catalog.properties().name(property))));
     return last;
+  }
+
+  /** Every write asks, and a stream would cost it more than the answer. */
+  private static boolean deletesVertex(List<Change> changes) {
+    for (Change change : changes) {
+      if (change instanceof Change.DeleteVertex) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<Change.PutVertex> apart(Map<VertexId, PropertyMap> last, EndingFormat format) {
