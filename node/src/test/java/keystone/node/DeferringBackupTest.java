@@ -1,5 +1,6 @@
 package keystone.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,12 +12,15 @@ import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Rows;
 import keystone.node.SimCluster.Machine;
+import keystone.node.log.PartitionLog;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeSettings;
 import keystone.node.replica.Replicas;
 import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.storage.Append;
+import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply.Status;
 import keystone.wire.storage.ReadReply;
@@ -75,10 +79,59 @@ final class DeferringBackupTest {
     write(1);
     cluster.primaryOf(0).process.kill();
 
-    List<Change> changes = Ledger.changes(0, 1).getOrDefault(0, List.of());
-    Prepare rival = new Prepare(0, client.newId(start), start.version(), changes);
+    Prepare rival = prepareOf(0, client, start);
     assertThat(client.await(client.prepare(rival))).isEqualTo(Status.CONFLICT);
     assertThat(ledger.check()).isZero();
+  }
+
+  @Test
+  void aNewPrimaryKnowsTheRepeatOfACommitThatItHadDeferred() {
+    ReadVersion start = client.await(client.version());
+    client.holdSnapshot(start.version());
+    Prepare prepare = prepareOf(0, client, start);
+    assertThat(client.await(client.prepare(prepare))).isEqualTo(Status.PREPARED);
+    long version = client.await(ledger.track(client.commit(prepare.id())));
+    client.await(client.outcome(new Outcome(0, prepare.id(), version)));
+    cluster.primaryOf(0).process.kill();
+
+    assertThat(client.await(client.prepare(prepare))).isEqualTo(Status.PREPARED);
+    assertThat(ledger.check()).isZero();
+  }
+
+  @Test
+  void truncationKeepsWhatWasDeferredBeforeIt() {
+    write(3);
+    Machine successor = cluster.machineOf(requireNonNull(cluster.image().placement(0).successor()));
+    Machine other = cluster.backupOf(0, successor.equals(cluster.backupOf(0, 0)) ? 1 : 0);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) -> !(to.equals(successor.name) && sent instanceof Append));
+    PartitionLog log = other.node.replicas().get(0).heldCopy().log();
+    long sharedIndex = log.lastIndex();
+    TestClient lost = cluster.newClient();
+    var _ = lost.prepare(prepareOf(1000, lost, lost.await(lost.version())));
+    cluster.simulation.runUntil(() -> log.lastIndex() > sharedIndex, SimCluster.PATIENCE);
+    lost.process.kill();
+    cluster.primaryOf(0).process.kill();
+    cluster.runFor(5);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+
+    write(1);
+    assertThat(log.termAt(sharedIndex + 1)).isGreaterThan(log.termAt(sharedIndex));
+    assertThat(ledger.check()).isZero();
+  }
+
+  @Test
+  void theArchiveAndLocatorsAreGivenACopyThatHasCaughtUp() {
+    write(3);
+    assertThat(replicas().get(0).served(backupId.serial())).isNotNull();
+    assertThat(backupCopy().commitVersion()).isEqualTo(newestCommit());
+  }
+
+  private static Prepare prepareOf(int number, TestClient writer, ReadVersion at) {
+    List<Change> changes = Ledger.changes(number, 1).getOrDefault(0, List.of());
+    return new Prepare(0, writer.newId(at), at.version(), changes);
   }
 
   private void write(int count) {
