@@ -12,7 +12,7 @@ import java.util.Set;
  * answer comes from an optimisation. See journal/cypher-front-end.md.
  */
 public enum Optimisation {
-  /** Finding a vertex by its key or its element id, and not by a scan. */
+  /** Finding a vertex by its key, or a vertex or an edge by its id, and not by a scan. */
   KEY_LOOKUPS,
   /** Taking an edge as the proof that a vertex named by its key exists. */
   PRESUMED_EXISTENCE,

@@ -9,7 +9,6 @@ import java.util.Set;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.value.EdgeValue;
-import keystone.model.value.ElementIds;
 import keystone.model.value.PathValue;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
@@ -167,7 +166,7 @@ final class ResultWriter implements Sink {
     VertexId end = entities.identified(edge.end());
     return new ResultRelationship(
         edge.id(),
-        ElementIds.ofEdge(edge.id()),
+        execution.elementIdOf(edge),
         execution.typeName(edge.type()),
         execution.uncheckedIdOf(start),
         execution.elementIdOf(start),

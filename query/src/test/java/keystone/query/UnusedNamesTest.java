@@ -130,6 +130,7 @@ final class UnusedNamesTest {
         "NOT EXISTS { (a)--() }",
         "NOT EXISTS { ()-->() }",
         "NOT EXISTS { ()-[:HOLD]->() }",
+        "NOT EXISTS { ()-[h]->() WHERE id(h) = $courtId }",
         "NOT EXISTS { (a)-[:HOLD*1..3]->() }",
         "NOT EXISTS { (a)-[:!PAID]->() }",
         "NOT EXISTS { (a)-[:$(toString('HOLD'))]->() }",

@@ -31,7 +31,7 @@ final class BackupTest {
 
   @TempDir private Path scratch;
 
-  private record Lost(List<String> graphOfBackup, long highestEdgeId) {}
+  private record Lost(List<String> graphOfBackup, long highestEdgeId, String elementId) {}
 
   @Test
   void aBackupUnderLoadHoldsExactlyTheGraphOfItsVersion() throws Exception {
@@ -48,6 +48,12 @@ final class BackupTest {
           .isInstanceOf(Neo4jException.class);
       assertThat(ask(root, "SHOW INDEXES YIELD name RETURN collect(name)")).contains("by_serial");
       assertThat(ask(root, "SHOW CONSTRAINTS YIELD name RETURN name")).contains("account_key");
+      assertThat(
+              ask(
+                  root,
+                  "MATCH ()-[r]->() WHERE elementId(r) = '%s' RETURN type(r)"
+                      .formatted(lost.elementId)))
+          .contains("KEPT");
       long receipts = Long.parseLong(ask(root, "MATCH (r:Receipt) RETURN count(r)"));
       ask(root, "UNWIND range(1, 1000) AS n CREATE (:Receipt) RETURN count(*)");
       assertThat(ask(root, "MATCH (r:Receipt) RETURN count(r)")).isEqualTo("" + (receipts + 1000));
@@ -64,6 +70,7 @@ final class BackupTest {
       cluster.query(
           "CALL keystone.setUser('root', {password: '%s', role: 'admin'})".formatted(PASSWORD));
       Payments payments = new Payments(root);
+      String elementId = ask(root, "CREATE ()-[r:KEPT]->() RETURN elementId(r)").replace("\"", "");
       long acknowledged;
       Matcher version;
       try (payments) {
@@ -80,7 +87,7 @@ final class BackupTest {
       assertThat(version.find()).isTrue();
       long backedUp = Long.parseLong(version.group(1));
       assertThat(backedUp).isBetween(acknowledged, payments.latestVersion() - 1);
-      return new Lost(payments.graphAt(backedUp), payments.highestEdgeId());
+      return new Lost(payments.graphAt(backedUp), payments.highestEdgeId(), elementId);
     }
   }
 

@@ -33,6 +33,7 @@ class DifferentialTest {
 
   private static final int STORIES_PER_SEED = 30;
   private static final int SCOPES_PER_SEED = 150;
+  private static final int EDGE_IDS_PER_SEED = 40;
   private static final int MERGES_PER_SEED = 100;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
@@ -67,11 +68,11 @@ class DifferentialTest {
   }
 
   @Test
-  void pathModesAndReductionsAgreeWithNeo4j() throws IOException {
+  void pathModesReductionsAndEdgeIdsAgreeWithNeo4j() throws IOException {
     try (Servers servers = Servers.start()) {
       servers.onBoth("UNWIND range(0, 5) AS i CREATE (:$(['A', 'B'][i % 2]) {k: i})");
       servers.onBoth(
-          "UNWIND range(1, 14) AS i MATCH (a {k: i % 6}), (b {k: i * i % 11 % 6}) CREATE (a)-[:$(['R', 'R', 'S'][i % 3]) {at: nullIf(i * 5 % 9, 4)}]->(b)");
+          "UNWIND range(1, 14) AS i MATCH (a {k: i % 6}), (b {k: i * i % 11 % 6}) CREATE (a)-[:$(['R', 'R', 'S'][i % 3]) {n: i, at: nullIf(i * 5 % 9, 4)}]->(b)");
       for (String statement :
           List.of(
               "MATCH p = ACYCLIC (a)--{0,4}(b) RETURN [n IN nodes(p) | n.k]",
@@ -90,6 +91,9 @@ class DifferentialTest {
       String byFilter =
           "MATCH (a)-[r]-(b) WHERE type(r) IN ['R', 'S'][..a.k % 3] AND labels(b) = labels(a) RETURN a.k, b.k";
       verdicts.judgeRead("listed", servers.askKeystone(byRow, Map.of(), false), byRow, byFilter);
+      for (long seed = first; seed < first + seeds; seed++) {
+        compareEdgeIds(servers, seed);
+      }
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
   }
@@ -126,6 +130,17 @@ class DifferentialTest {
       }
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
       assertThat(verdicts.of(Verdict.OTHER_RUNTIME)).isEmpty();
+    }
+  }
+
+  private void compareEdgeIds(Servers servers, long seed) {
+    Dice dice = new Dice(seed);
+    for (int i = 0; i < EDGE_IDS_PER_SEED; i++) {
+      String text = RandomEdgeIds.generate(dice);
+      Servers.Reply ours =
+          servers.tryOnKeystone(text, Map.of(), "MATCH ()-[r]->() RETURN properties(r)");
+      verdicts.agree("seed " + seed, ours.differenceFromKeystone("disable=all " + text));
+      verdicts.agree("seed " + seed, ours.differenceFromNeo4j(text));
     }
   }
 

@@ -14,8 +14,10 @@ import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.value.EdgeIds;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
+import keystone.query.graph.SeenEdges;
 import keystone.query.graph.WriteSet;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplayedGraph implements Graph {
   private static final int NODES = 3;
 
+  private final SeenEdges seenEdges = new SeenEdges(Long.MAX_VALUE, _ -> {});
   private final GeneratedReads source;
   private final List<List<byte[]>> answers = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(0);
@@ -105,6 +108,16 @@ final class ReplayedGraph implements Graph {
   @Override
   public WriteSet writes() {
     return writes;
+  }
+
+  @Override
+  public EdgeIds edgeIds() {
+    return new EdgeIds(catalog().firstLocatedEdge(), catalog().idSecret());
+  }
+
+  @Override
+  public SeenEdges seenEdges() {
+    return seenEdges;
   }
 
   @Override

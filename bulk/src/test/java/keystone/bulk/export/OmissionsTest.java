@@ -29,6 +29,7 @@ final class OmissionsTest {
             List.of(),
             List.of(),
             0,
+            0,
             List.of(),
             empty.fenceHistory(),
             empty.feed(),

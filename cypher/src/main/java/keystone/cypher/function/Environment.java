@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
+import keystone.model.value.EdgeIds;
+import keystone.model.value.EdgeValue;
 import keystone.model.value.ElementIds;
 import org.jspecify.annotations.Nullable;
 
@@ -53,5 +55,9 @@ public interface Environment {
 
   default String elementIdOf(VertexId vertex) {
     return ElementIds.of(vertex);
+  }
+
+  default String elementIdOf(EdgeValue edge) {
+    return EdgeIds.shortForm(edge.id());
   }
 }

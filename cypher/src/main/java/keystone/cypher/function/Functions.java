@@ -13,7 +13,6 @@ import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.value.ByteLists;
 import keystone.model.value.EdgeValue;
-import keystone.model.value.ElementIds;
 import keystone.model.value.PathValue;
 import keystone.model.value.ValueType;
 import keystone.model.value.Values;
@@ -159,7 +158,7 @@ public final class Functions {
             case TYPE -> names.typeName(edge.type());
             case START_NODE -> edge.start();
             case END_NODE -> edge.end();
-            default -> ElementIds.ofEdge(edge.id());
+            default -> names.elementIdOf(edge);
           };
       case PathValue path when function == ScalarFunction.LENGTH -> (long) path.edges().size();
       case PathValue path -> function == ScalarFunction.NODES ? path.vertices() : path.edges();

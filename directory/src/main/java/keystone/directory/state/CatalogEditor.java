@@ -47,6 +47,7 @@ final class CatalogEditor {
   private final List<User> users;
   private final List<Team> teams;
   private long idSecret;
+  private long firstLocatedEdge;
   private Feed feed;
   private Accounts accounts;
   private boolean addedRule;
@@ -67,6 +68,7 @@ final class CatalogEditor {
     users = new ArrayList<>(old.users());
     teams = new ArrayList<>(old.teams());
     idSecret = old.idSecret();
+    firstLocatedEdge = old.firstLocatedEdge();
     feed = old.feed();
     accounts = new Accounts(users, teams, old.access());
   }
@@ -111,6 +113,7 @@ final class CatalogEditor {
         List.copyOf(users),
         List.copyOf(teams),
         idSecret,
+        firstLocatedEdge,
         locks.result(),
         history,
         feed,
@@ -329,6 +332,7 @@ final class CatalogEditor {
       locks.inherit();
     }
     idSecret = backup.idSecret() == 0 ? idSecret : backup.idSecret();
+    firstLocatedEdge = backup.firstLocatedEdge();
     locks.adopt(backup);
     if (!backup.users().isEmpty()) {
       users.clear();
@@ -347,6 +351,10 @@ final class CatalogEditor {
       locks.inherit();
     }
     idSecret = idSecret == 0 ? secret : idSecret;
+  }
+
+  void locateEdgesFrom(long id) {
+    firstLocatedEdge = id;
   }
 
   void raiseProgress(int id, int percent) {

@@ -50,7 +50,7 @@ record SessionCommands(
     try {
       long value = 0;
       switch (command) {
-        case SessionCommand.LeaseIds(long count) -> value = ids.lease(count);
+        case SessionCommand.LeaseIds(long count) -> value = lease(count);
         case SessionCommand.Skip() -> {}
         case SessionCommand.OfUpload _ ->
             throw new KeystoneException(ErrorCode.INTERNAL, "A part of an upload is no command");
@@ -139,6 +139,17 @@ record SessionCommands(
     } catch (KeystoneException refused) {
       return CommandResult.failure(state.version(), refused.code(), refused.getMessage());
     }
+  }
+
+  /**
+   * No edge can have the number of this block or a later one yet, so no edge's id changes (W31).
+   */
+  private long lease(long count) {
+    long first = ids.lease(count);
+    if (count > 0 && state.has(Level.THIRD) && catalog.current().firstLocatedEdge() == 0) {
+      catalog.edit(editor -> editor.locateEdgesFrom(first));
+    }
+    return first;
   }
 
   private void runEach(Session sender, SessionCommand.ChangeCatalog all) {

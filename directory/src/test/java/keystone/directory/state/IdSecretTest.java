@@ -28,6 +28,18 @@ final class IdSecretTest {
     assertThat(restored(Catalog.EMPTY).idSecret()).isEqualTo(7);
   }
 
+  @Test
+  void aRestoreTakesTheBackupsFirstLocatedEdge() {
+    CatalogEditor editor = new CatalogEditor(keyedBy(9), 2);
+    editor.locateEdgesFrom(65_537);
+    ByteWriter out = new ByteWriter();
+    editor.result().write(out);
+
+    assertThat(restored(Catalog.read(new ByteReader(out.toArray()))).firstLocatedEdge())
+        .isEqualTo(65_537);
+    assertThat(restored(keyedBy(9)).firstLocatedEdge()).isZero();
+  }
+
   private static Catalog restored(Catalog backup) {
     CatalogEditor editor = new CatalogEditor(keyedBy(7), 2);
     editor.close(Catalog.EMPTY.fenceOfAll(1));

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param teams likewise, and among them that of every user
  * @param idSecret what hashed ids are keyed by, so that nobody can choose a key for its id. It is 0
  *     until the first leader of this release sets it, and only a restore changes it again
+ * @param firstLocatedEdge the least number of an edge whose element id tells its place (W31). It is
+ *     0 until the first lease of ids at format level 3
  */
 public record Catalog(
     long version,
@@ -38,6 +40,7 @@ public record Catalog(
     List<User> users,
     List<Team> teams,
     long idSecret,
+    long firstLocatedEdge,
     List<CatalogLock> locks,
     FenceHistory fenceHistory,
     Feed feed,
@@ -89,6 +92,7 @@ public record Catalog(
         List.of(),
         List.of(),
         0,
+        0,
         List.of(),
         FenceHistory.NONE,
         Feed.OFF,
@@ -139,6 +143,7 @@ public record Catalog(
         users,
         teams,
         idSecret,
+        firstLocatedEdge,
         locks,
         fenceHistory,
         feed,
@@ -333,6 +338,7 @@ public record Catalog(
         users,
         teams,
         idSecret,
+        firstLocatedEdge,
         locks,
         fenceHistory,
         feed,
@@ -360,6 +366,7 @@ public record Catalog(
         users,
         teams,
         idSecret,
+        firstLocatedEdge,
         locks,
         fenceHistory,
         feed,
@@ -394,6 +401,7 @@ public record Catalog(
         accounts.users,
         accounts.teams,
         idSecret,
+        firstLocatedEdge,
         locks,
         fenceHistory,
         feed,

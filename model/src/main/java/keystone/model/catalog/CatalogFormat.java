@@ -9,10 +9,11 @@ import keystone.model.io.FormatException;
 /**
  * A catalog's bytes: its fields in order. Format 1 starts with the version, which is never
  * negative. Later ones start with their number, negated. Since format 3 the indexes' names follow
- * the version.
+ * the version. Format 5 adds the first located edge, and is written only once there is one, which
+ * takes format level 3.
  */
 final class CatalogFormat {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
 
   private CatalogFormat() {}
 
@@ -44,6 +45,7 @@ final class CatalogFormat {
         in.readList(format < 4 ? User::readWithOneRole : User::read),
         in.readList(Team::read),
         format < 3 ? 0 : in.readLong(),
+        format < 5 ? 0 : in.readVarLong(),
         format < 3 ? List.of() : in.readList(CatalogLock::read),
         format < 3 ? FenceHistory.NONE : FenceHistory.read(in),
         format < 4 ? Feed.OFF : Feed.read(in),
@@ -51,7 +53,8 @@ final class CatalogFormat {
   }
 
   static void write(Catalog catalog, ByteWriter out) {
-    out.writeVarLong(-FORMAT);
+    boolean locates = catalog.firstLocatedEdge() != 0;
+    out.writeVarLong(locates ? -FORMAT : -4);
     out.writeVarLong(catalog.version());
     Tokens indexNames = new Tokens(catalog.indexes().stream().map(Index::name).distinct().toList());
     indexNames.write(out);
@@ -80,6 +83,9 @@ final class CatalogFormat {
     out.writeList(catalog.users(), User::write);
     out.writeList(catalog.teams(), Team::write);
     out.writeLong(catalog.idSecret());
+    if (locates) {
+      out.writeVarLong(catalog.firstLocatedEdge());
+    }
     out.writeList(catalog.locks(), CatalogLock::write);
     catalog.fenceHistory().write(out);
     catalog.feed().write(out);

@@ -32,6 +32,14 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
     return !filters.isEmpty() && filters.getFirst().comparison == Comparison.MAY_DIFFER;
   }
 
+  /** Keeps the edges with these ids, which ascend. The bounds spare a node most of a long list. */
+  public static List<Filter> ofEdgeIds(List<Long> ids) {
+    return List.of(
+        new Filter(EDGE_ID, Comparison.GREATER_OR_EQUAL, ids.getFirst()),
+        new Filter(EDGE_ID, Comparison.LESS_OR_EQUAL, ids.getLast()),
+        new Filter(EDGE_ID, Comparison.IN, ids));
+  }
+
   static Filter read(ByteReader in) {
     int property = in.readVarInt();
     Comparison comparison = in.readEnum(COMPARISONS);

@@ -11,7 +11,10 @@ import keystone.model.Digests;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
-/** The identifiers by which clients see vertices and edges. None of them tells a location. */
+/**
+ * The identifiers by which clients see vertices. None of them tells a node or a partition. Those of
+ * edges are in {@link EdgeIds}.
+ */
 public final class ElementIds {
   private static final Pattern VERTEX = Pattern.compile("([vs]):([0-9]{1,6}):(.*)", Pattern.DOTALL);
 
@@ -85,28 +88,28 @@ public final class ElementIds {
 
   /** The element id for a user who may not read the vertex's key: the usual one, encrypted. */
   public static String opaque(VertexId vertex, long secret) {
-    return OPAQUE
-        + Base64.getUrlEncoder()
-            .withoutPadding()
-            .encodeToString(new Seal(secret).close(of(vertex).getBytes(UTF_8)));
+    return OPAQUE + sealed(vertex, new Seal(secret));
+  }
+
+  static String sealed(VertexId vertex, Seal seal) {
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(seal.close(of(vertex).getBytes(UTF_8)));
   }
 
   /** As {@link #vertexOf(String)}, for an {@link #opaque} one. */
   public static @Nullable VertexId vertexOfOpaque(String elementId, long secret) {
-    if (!elementId.startsWith(OPAQUE)) {
-      return null;
-    }
+    return elementId.startsWith(OPAQUE)
+        ? unsealed(elementId.substring(OPAQUE.length()), new Seal(secret))
+        : null;
+  }
+
+  static @Nullable VertexId unsealed(String text, Seal seal) {
     try {
-      byte[] encrypted = Base64.getUrlDecoder().decode(elementId.substring(OPAQUE.length()));
-      byte[] plain = new Seal(secret).open(encrypted);
+      byte[] plain = seal.open(Base64.getUrlDecoder().decode(text));
       return plain == null ? null : vertexOf(new String(plain, UTF_8));
     } catch (IllegalArgumentException notBase64) {
       return null;
     }
-  }
-
-  /** An edge's {@code elementId()}. */
-  public static String ofEdge(long edgeId) {
-    return "e:" + edgeId;
   }
 }

@@ -18,6 +18,7 @@ import keystone.model.column.VertexColumn;
 import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.EdgeIds;
 import keystone.model.value.ValueTooLarge;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.RawGraph;
@@ -36,6 +37,7 @@ import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Management;
 import keystone.query.graph.Read;
+import keystone.query.graph.SeenEdges;
 import keystone.query.graph.Visibility;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.RowSink;
@@ -67,6 +69,8 @@ public final class Attempt implements Graph {
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable FinalChanges finalChanges;
+  private @Nullable EdgeIds edgeIds;
+  private @Nullable SeenEdges seenEdges;
 
   /** As of its first logged read. */
   private int changesOfRights;
@@ -378,6 +382,21 @@ public final class Attempt implements Graph {
   @Override
   public long newId() {
     return inputs.nextId(lifeline);
+  }
+
+  @Override
+  public EdgeIds edgeIds() {
+    Catalog newest = services.directory().latestCatalog();
+    edgeIds = EdgeIds.reusing(edgeIds, newest.firstLocatedEdge(), newest.idSecret());
+    return edgeIds;
+  }
+
+  @Override
+  public SeenEdges seenEdges() {
+    if (seenEdges == null) {
+      seenEdges = new SeenEdges(memoryLimitBytes(), this::charge);
+    }
+    return seenEdges;
   }
 
   @Override

@@ -2,6 +2,7 @@ package keystone.proxy.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.model.io.Level;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
@@ -20,12 +21,19 @@ public final class IdLeases {
   private long end;
   private long spareBlock = NONE;
   private boolean leasing;
+  private boolean locatesEdges;
 
   public IdLeases(DirectoryAccess directory) {
     this.directory = directory;
   }
 
   public long next(Lifeline lifeline) {
+    if (!locatesEdges && Level.THIRD.isIn(directory.latestImage().level())) {
+      // Edges with the numbers of earlier blocks could be found only by a scan (W31).
+      locatesEdges = true;
+      next = end;
+      spareBlock = NONE;
+    }
     while (next == end) {
       if (spareBlock == NONE) {
         lease();

@@ -16,6 +16,7 @@ import keystone.model.catalog.Feed;
 import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
 import keystone.model.io.Level;
+import keystone.model.value.EdgeIds;
 import keystone.model.value.ElementIds;
 import keystone.model.value.Seal;
 import keystone.query.graph.ChangeEvent;
@@ -37,6 +38,7 @@ public final class FeedEvents {
   private final Map<FeedKey, FeedRecord.End> ends = new HashMap<>();
   private final Seal seal;
   private Cursor cursor;
+  private @Nullable EdgeIds edgeIds;
   private @Nullable CommitSchema schema;
   private @Nullable Origin origin;
   private Map<String, @Nullable Object> metadata = Map.of();
@@ -169,8 +171,10 @@ public final class FeedEvents {
 
   private Subjects subjects() {
     Catalog catalog = access.directory().latestCatalog();
+    edgeIds = EdgeIds.reusing(edgeIds, catalog.firstLocatedEdge(), catalog.idSecret());
     return new Subjects(
         catalog,
+        edgeIds,
         access.visibility().apply(catalog),
         schema == null ? CommitSchema.of(catalog) : schema);
   }

@@ -15,6 +15,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.WriteScope;
+import keystone.model.value.EdgeIds;
 import keystone.model.value.ElementIds;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeEvent.State;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog has every name that the changes use
  * @param schema that of the changes' transaction
  */
-record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
+record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitSchema schema) {
   /**
    * The records of one edge's event.
    *
@@ -102,7 +103,7 @@ record Subjects(Catalog catalog, Visibility visibility, CommitSchema schema) {
     return sides.areSame() || !visibility.showsEdges(edge.type())
         ? null
         : new ChangeEvent.OfRelationship(
-            ElementIds.ofEdge(edge.id()),
+            edgeIds.of(edge.id(), edge.type(), edge.start()),
             catalog.types().name(edge.type()),
             keysOf(true, edge.type(), requireNonNull(before != null ? before : after)),
             after == null ? List.of() : keysOf(true, edge.type(), after),

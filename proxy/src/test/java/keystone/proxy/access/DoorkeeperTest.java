@@ -64,6 +64,7 @@ class DoorkeeperTest {
         List.of(user),
         List.of(),
         0,
+        0,
         List.of(),
         empty.fenceHistory(),
         empty.feed(),

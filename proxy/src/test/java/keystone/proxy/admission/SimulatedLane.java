@@ -84,6 +84,7 @@ final class SimulatedLane {
                 List.of(),
                 sorted,
                 0,
+                0,
                 List.of(),
                 FenceHistory.NONE,
                 Feed.OFF,

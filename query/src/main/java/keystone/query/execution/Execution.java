@@ -16,6 +16,8 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.EdgeIds;
+import keystone.model.value.EdgeValue;
 import keystone.model.value.ElementIds;
 import keystone.model.value.Values;
 import keystone.query.graph.Batches;
@@ -477,6 +479,19 @@ public final class Execution implements Environment, AutoCloseable {
     return showsKey(vertex.label())
         ? ElementIds.of(vertex)
         : ElementIds.opaque(vertex, catalog().idSecret());
+  }
+
+  @Override
+  public String elementIdOf(EdgeValue edge) {
+    EdgeIds ids = graph.edgeIds();
+    if (ids.isLocated(edge.id())) {
+      return ids.of(edge.id(), edge.type(), entities().identified(edge.start()));
+    }
+    if (entities().haveTheirKeys()) {
+      VertexId start = entities().identified(edge.start());
+      graph.seenEdges().add(edge.id(), new EdgeIds.Place(edge.type(), start));
+    }
+    return EdgeIds.shortForm(edge.id());
   }
 
   /** The vertex that has an element id for this user, whether or not it exists, or null. */

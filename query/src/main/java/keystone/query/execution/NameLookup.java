@@ -1,6 +1,7 @@
 package keystone.query.execution;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 
@@ -40,6 +41,18 @@ public final class NameLookup {
   public boolean isLabel(int token) {
     return reported(token < catalog.labels().names().size() ? token : Catalog.UNKNOWN)
         != Catalog.UNKNOWN;
+  }
+
+  /** The same for a type. */
+  public boolean isType(int token) {
+    return reported(token < catalog.types().names().size() ? token : Catalog.UNKNOWN)
+        != Catalog.UNKNOWN;
+  }
+
+  /** Every type's token, which also says that there is no other. */
+  public IntStream allTypes() {
+    onAbsence.run();
+    return IntStream.range(0, catalog.types().names().size());
   }
 
   /** Every mark, which also says that there is no other. */

@@ -133,14 +133,9 @@ public final class ClaimRows {
     return claims;
   }
 
-  /** The bounds spare a storage node most of a long list. */
   private ReadSpec edgesAmong(List<EntryTable.Owner> owners) {
     List<Long> ids = owners.stream().map(owner -> requireNonNull(owner.edge())).sorted().toList();
-    List<Filter> filters =
-        List.of(
-            new Filter(Filter.EDGE_ID, Comparison.GREATER_OR_EQUAL, ids.getFirst()),
-            new Filter(Filter.EDGE_ID, Comparison.LESS_OR_EQUAL, ids.getLast()),
-            new Filter(Filter.EDGE_ID, Comparison.IN, ids));
+    List<Filter> filters = Filter.ofEdgeIds(ids);
     return new ReadSpec.Expand(
         true,
         false,

@@ -14,6 +14,7 @@ import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.EdgeIds;
 import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,14 @@ public interface Graph {
 
   /** An id for a new edge, or a key for a new vertex, that was never given out before. */
   long newId();
+
+  /**
+   * It knows of every number that {@link #newId} has given, which {@link #catalog} may not (W31).
+   */
+  EdgeIds edgeIds();
+
+  /** The same object for all of the transaction's statements. */
+  SeenEdges seenEdges();
 
   /** Returns once {@link #catalog()} has a token for each of these names. */
   void createTokens(List<String> labels, List<String> types, List<String> properties);

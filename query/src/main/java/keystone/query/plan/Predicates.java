@@ -186,7 +186,7 @@ final class Predicates {
     return ((Expression.HasLabel) labelTerm.expression).labels();
   }
 
-  /** What a node's id or element id must equal or be in, if that is known by now. */
+  /** What a node's or an edge's id or element id must equal or be in, if that is known by now. */
   @Nullable Expression idsOf(String node, ScalarFunction kind) {
     Expression id = new Expression.FunctionCall(kind, List.of(new Expression.Variable(node)));
     for (Term term : mentioning(node)) {

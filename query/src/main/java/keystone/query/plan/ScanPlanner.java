@@ -16,6 +16,7 @@ import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.function.ScalarFunction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
@@ -26,7 +27,9 @@ import keystone.query.execution.EdgesByEntry;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
 import keystone.query.expression.Call;
+import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
+import keystone.query.read.EdgeSeekStep;
 import keystone.query.read.EdgeSlots;
 import keystone.query.read.PushedFilter;
 import keystone.query.read.PushedSearch;
@@ -36,10 +39,14 @@ import keystone.query.read.ScannedEdges;
 import keystone.query.read.ScannedVertices;
 import keystone.query.read.VertexRead;
 import keystone.query.relational.ApplyStep;
+import keystone.query.relational.FilterStep;
 import keystone.query.relational.VertexUnionStep;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a MATCH by going through all vertices of a label, or all edges of a type. */
+/**
+ * Starts a MATCH by going through all vertices of a label, or all edges of a type, or from edges'
+ * ids.
+ */
 final class ScanPlanner {
   /** Past this many labels, one scan of everything beats a scan or a lookup for each. */
   private static final int MOST_LABELS_APART = 16;
@@ -67,17 +74,23 @@ final class ScanPlanner {
 
   /** The same for a link, or -1 if it is not one edge of one type between two new nodes. */
   int merit(Link link) {
-    if (!(link.syntax() instanceof PathPattern.Relationship edge)
-        || !(edge.types() instanceof LabelExpression.Name(String type))
-        || edge.repeat() != null
-        || link.isShortest()
-        || link.left().equals(link.right())
-        || builder.scope.has(link.left())
-        || builder.scope.has(link.right())) {
+    if (!canBind(link)
+        || !(((PathPattern.Relationship) link.syntax()).types()
+            instanceof LabelExpression.Name(String type))
+        || link.left().equals(link.right())) {
       return -1;
     }
     // With no tests, it beats a node only if that has no label either.
     return merit(link.name(), true, context.names.type(type), 2);
+  }
+
+  /** Whether it is one edge, and neither of its ends is bound. */
+  boolean canBind(Link link) {
+    return link.syntax() instanceof PathPattern.Relationship edge
+        && edge.repeat() == null
+        && !link.isShortest()
+        && !builder.scope.has(link.left())
+        && !builder.scope.has(link.right());
   }
 
   /** A unique constraint whose entries find the edges that a variable can be, or null. */
@@ -143,12 +156,34 @@ final class ScanPlanner {
     EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
     Scanned edges = new ScannedEdges(Text.of(link, false), edge, filters);
     builder.add(new ScanStep(edges, join, compile(search), indexes));
+    bind(link, edge, start, end, uniqueness);
+  }
+
+  /** Binds a link that it {@link #canBind} to the edges with these ids. Their test stays. */
+  void seek(Link link, Expression ids, ScalarFunction kind, Uniqueness uniqueness) {
+    order.move(Route.Kind.UNSORTABLE, link.name());
+    Evaluator compiled = builder.compile(ids);
+    int[] types = context.typesToRead(((PathPattern.Relationship) link.syntax()).types());
+    int start = builder.newSlot();
+    int end = builder.newSlot();
+    EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
+    builder.add(
+        new EdgeSeekStep(Text.of(link, false), edge, compiled, kind == ScalarFunction.ELEMENT_ID));
+    bind(link, edge, start, end, uniqueness);
+  }
+
+  private void bind(Link link, EdgeSlots edge, int start, int end, Uniqueness uniqueness) {
+    PathPattern.Arrow arrow = ((PathPattern.Relationship) link.syntax()).arrow();
     uniqueness.addScannedEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
-    if (syntax.arrow() == PathPattern.Arrow.EITHER) {
+    if (link.left().equals(link.right())) {
+      Evaluator same = new Infix(BinaryOperator.EQUAL, new Slot(start), new Slot(end));
+      builder.add(new FilterStep(same, "a self-loop"));
+      bindVertex(link.left(), start);
+    } else if (arrow == PathPattern.Arrow.EITHER) {
       bindBothWays(link, start, end);
     } else {
-      boolean reversed = syntax.arrow() == PathPattern.Arrow.LEFT;
+      boolean reversed = arrow == PathPattern.Arrow.LEFT;
       bindVertex(link.from(reversed), start);
       bindVertex(link.to(reversed), end);
     }

@@ -10,6 +10,7 @@ import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ByteLists;
@@ -83,6 +84,9 @@ final class StartPlanner {
     if (node == null) {
       return false;
     }
+    if (seekEdge(remaining, uniqueness)) {
+      return true;
+    }
     Link link = remaining.stream().max(Comparator.comparingInt(scans::merit)).orElse(null);
     if (link != null && scans.merit(link) > best && context.uses(Optimisation.NARROW_SCANS)) {
       remaining.remove(link);
@@ -138,6 +142,35 @@ final class StartPlanner {
       scans.scan(node);
     }
     return true;
+  }
+
+  /** Takes a link whose id is known, unless a node may be the better start. */
+  private boolean seekEdge(List<Link> remaining, Uniqueness uniqueness) {
+    for (ScalarFunction kind : List.of(ScalarFunction.ELEMENT_ID, ScalarFunction.ID)) {
+      for (Link link : remaining) {
+        Expression ids = scans.canBind(link) ? idTest(link.name(), kind) : null;
+        if (ids != null && unbound().stream().noneMatch(node -> rivals(node, kind))) {
+          remaining.remove(link);
+          scans.seek(link, ids, kind, uniqueness);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * An old edge's element id takes a scan of all edges, and so does any number. This does not go by
+   * indexes, so that they cannot change the order of pages.
+   */
+  private boolean rivals(String node, ScalarFunction kind) {
+    return pattern.candidates.containsKey(node)
+        || idTest(node, ScalarFunction.ELEMENT_ID) != null
+        || idTest(node, ScalarFunction.ID) != null
+        || predicates.testsOn(node).stream()
+            .anyMatch(test -> test.isExact() && !LabelMarks.isMark(test.key()))
+        || (kind == ScalarFunction.ID
+            && context.labels.required(predicates.labelsWrittenOn(node)).findAny().isPresent());
   }
 
   private List<String> unbound() {

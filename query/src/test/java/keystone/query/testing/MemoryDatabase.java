@@ -28,6 +28,7 @@ public final class MemoryDatabase {
 
   final MemorySchema schema = new MemorySchema();
   final AtomicLong ids = new AtomicLong();
+  long firstLocatedEdge;
   long memoryBytes = 1L << 30;
   long mostCheckpoints = Long.MAX_VALUE;
 
@@ -103,5 +104,10 @@ public final class MemoryDatabase {
       stored = stored.with(transaction.writes().changes());
       stored.checkEdges();
     }
+  }
+
+  /** Gives the edges from here on the ids of format level 3. */
+  public void locateNewEdges() {
+    firstLocatedEdge = ids.get() + 1;
   }
 }

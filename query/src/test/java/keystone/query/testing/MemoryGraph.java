@@ -20,12 +20,14 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.EdgeIds;
 import keystone.query.gds.ProjectedGraphs;
 import keystone.query.graph.Batches;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Management;
 import keystone.query.graph.Read;
+import keystone.query.graph.SeenEdges;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
 
@@ -34,6 +36,7 @@ public final class MemoryGraph implements Graph, Management {
   private static final Instant NOW = Instant.parse("2024-07-01T12:00:00Z");
 
   private final MemoryDatabase database;
+  private final SeenEdges seenEdges = new SeenEdges(1 << 20, _ -> {});
   private final StoredGraph snapshot;
   private final Instant start;
   private final Random random;
@@ -142,6 +145,16 @@ public final class MemoryGraph implements Graph, Management {
   @Override
   public long newId() {
     return database.ids.incrementAndGet();
+  }
+
+  @Override
+  public EdgeIds edgeIds() {
+    return new EdgeIds(database.firstLocatedEdge, catalog().idSecret());
+  }
+
+  @Override
+  public SeenEdges seenEdges() {
+    return seenEdges;
   }
 
   @Override

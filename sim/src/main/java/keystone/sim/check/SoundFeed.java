@@ -21,6 +21,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Change;
+import keystone.model.value.EdgeIds;
 import keystone.model.value.ElementIds;
 import keystone.sim.workload.FeedFollower;
 import keystone.wire.history.ChangeFile;
@@ -168,7 +169,8 @@ final class SoundFeed {
               "eventType",
               "r",
               "elementId",
-              ElementIds.ofEdge(edge.edgeId()),
+              new EdgeIds(catalog.firstLocatedEdge(), catalog.idSecret())
+                  .of(edge.edgeId(), edge.type(), edge.vertex()),
               "type",
               catalog.types().name(edge.type()),
               "keys",

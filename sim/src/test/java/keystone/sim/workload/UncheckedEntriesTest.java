@@ -176,6 +176,7 @@ final class UncheckedEntriesTest {
         own.users(),
         own.teams(),
         own.idSecret(),
+        own.firstLocatedEdge(),
         own.locks(),
         own.fenceHistory(),
         own.feed(),
