@@ -65,7 +65,7 @@ needs no scan on an upgraded cluster either.
 | The design | What was built, and why |
 |---|---|
 | The entry that raises the level sets the number. A new cluster has 1, and a restore of a graph without one must correct that | The first *lease* at level 3 sets it, to that block's first id. A restore needs a cluster that has leased nothing, and copies the backup's number or its absence. One rule replaces three |
-| Start from the edge whenever its id is tested | Not if a vertex of the pattern has an equality or an id, since a short id would turn that seek into a scan of all edges. For `id(r)`, which always scans, not if a vertex has a label either |
+| Start from the edge whenever its id is tested | Only if nothing else narrows the start, or the id is a long one. A short id would turn a scan of one label into a scan of all edges. [The check](bugs/040-edge-ids-checked.md) says how a row chooses |
 | An auto-commit statement remembers no short ids | It does, since that needs no special case |
 
 A wrong guess: that a variable follows every edge that `mergeNodes` moves. It follows only the first vertex's. The others' stay deleted, under their old ids.

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import keystone.model.read.Filter;
+import keystone.model.read.ReadSpec;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
 import keystone.query.testing.MemoryDatabase;
@@ -61,7 +63,10 @@ final class EdgeIdsTest {
         "UNWIND $x AS i RETURN i, COUNT { ()-[r]-() WHERE i = ID(r) }",
         "MATCH ()-[r]->(), ()-[s]->() WHERE ID(r) IN $x AND ID(s) IN $x RETURN r.n, s.n",
         "MATCH (a)-[s]-()-[r]->()-[*0..1]->(c) WHERE ID(r) IN $x RETURN a.id, s.n, r.n, c.id",
-        "MATCH ()-[r]->() WHERE ID(r) IN $x RETURN r.n ORDER BY r.n DESC LIMIT 3"
+        "MATCH ()-[r]->() WHERE ID(r) IN $x RETURN r.n ORDER BY r.n DESC LIMIT 3",
+        "UNWIND $x AS i OPTIONAL MATCH p = (a:A)-[r]->()-[s*0..1]-(c) WHERE ID(r) = i RETURN i, a, p, s, c.id",
+        "UNWIND $x AS i MATCH (a:A)-[r]-(b) WHERE ID(r) IN [i] AND r.n > 2 RETURN a.id, r.n, b.id",
+        "UNWIND [0, 1] AS i OPTIONAL MATCH (a:None)-[r]->() WHERE ID(r) = $x[1 / i] RETURN i, a"
       })
   void aSeekGivesWhatAScanDoes(String form) {
     for (String function : List.of("id", "elementId")) {
@@ -87,6 +92,72 @@ final class EdgeIdsTest {
       assertThat(outcome.rows()).containsExactly(List.of(n));
       assertThat(outcome.graph().rowsRead()).isOne();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:Rare)-[r]->() WHERE ID(r) = $x",
+        "MATCH (:Rare)-->()-[r]->() WHERE ID(r) = $x",
+        "MATCH ()-[:RARE]->()-[r]->() WHERE ID(r) = $x",
+        "MATCH ()-[r:R {n: 0}]->() WHERE ID(r) = $x",
+        "UNWIND [$x] AS i OPTIONAL MATCH (:Rare)-[r]->() WHERE ID(r) IN [i]"
+      })
+  void anIdThatTellsNoPlaceLeavesANarrowerStartAlone(String form) {
+    database.run("MATCH (a:A {id: 0}) CREATE (:Rare)-[:RARE]->(a)");
+    String byElementId = form.replace("ID(", "elementId(") + " RETURN count(r)";
+
+    assertThat(readsOf(form.replace("ID(", "id(") + " RETURN count(r)", 1L))
+        .noneMatch(EdgeIdsTest::scansIds);
+    assertThat(readsOf(byElementId, idOf(0))).noneMatch(EdgeIdsTest::scansIds);
+    assertThat(readsOf(byElementId, idOf(100)))
+        .noneMatch(read -> read instanceof ReadSpec.Scan || read instanceof ReadSpec.EdgeScan);
+  }
+
+  @Test
+  void aShortIdThatTheTransactionHasSeenBeatsALabel() {
+    List<ReadSpec> reads =
+        readsOf(
+            "MATCH (:A {id: 1})-[e]->() WITH elementId(e) AS i MATCH (:A)-[r]->() WHERE elementId(r) = i RETURN r.n",
+            0L);
+
+    assertThat(reads).allMatch(ReadSpec.Expand.class::isInstance);
+  }
+
+  private static boolean scansIds(ReadSpec read) {
+    return read instanceof ReadSpec.EdgeScan scan
+        && scan.filters().stream().anyMatch(filter -> filter.property() == Filter.EDGE_ID);
+  }
+
+  private List<ReadSpec> readsOf(String statement, Object x) {
+    return database.run(statement, Map.of("x", x)).graph().reads();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE r WITH * MERGE_(a, b)",
+        "DELETE r WITH * MERGE_(a, b) CREATE (:A {id: 1})",
+        "CALL (r) { DELETE r } IN TRANSACTIONS CALL (a, b) { MERGE_(a, b) FINISH } IN TRANSACTIONS",
+        "CALL (r) { DELETE r } CALL (a, b) { MERGE_(a, b) FINISH }",
+        "MERGE_(a, c) WITH *, elementId(r) AS moved DELETE r WITH a, b, r, moved AS before MERGE_(a, b)",
+        "CALL (a, c) { MERGE_(a, c) FINISH } IN TRANSACTIONS WITH a, b, r, elementId(r) AS before CALL (a, b, r) { DELETE r WITH * MERGE_(a, b) FINISH } IN TRANSACTIONS"
+      })
+  void aDeletedEdgeKeepsItsIdWhenAMergeGivesItsStartAnotherKey(String writes) {
+    String merging =
+        writes.replaceAll(
+            "MERGE_\\((.), (.)\\)",
+            "CALL apoc.refactor.mergeNodes([$1, $2], {properties: 'overwrite'}) YIELD node AS $1$2");
+
+    List<@Nullable Object> ids =
+        rows(
+                "MATCH (a)-[r {n: 101}]->(), (b:A {id: 3}), (c:A {id: 2}) WITH *, elementId(r) AS before "
+                    + merging
+                    + " RETURN before, elementId(r)",
+                0L)
+            .getFirst();
+
+    assertThat(ids.getLast()).isEqualTo(ids.getFirst());
   }
 
   @Test

@@ -65,6 +65,10 @@ public final class EdgeIds {
     return "e:" + number;
   }
 
+  public static boolean isShort(String elementId) {
+    return elementId.startsWith("e:") && elementId.indexOf(':', 2) < 0;
+  }
+
   /** Null if no edge can have this id. Another spelling of an edge's id may name it too. */
   public @Nullable Named parse(String elementId) {
     Matcher parts = FORM.matcher(elementId);

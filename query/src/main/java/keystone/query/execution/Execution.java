@@ -485,7 +485,9 @@ public final class Execution implements Environment, AutoCloseable {
   public String elementIdOf(EdgeValue edge) {
     EdgeIds ids = graph.edgeIds();
     if (ids.isLocated(edge.id())) {
-      return ids.of(edge.id(), edge.type(), entities().identified(edge.start()));
+      VertexId former = edge.formerStart();
+      return ids.of(
+          edge.id(), edge.type(), former != null ? former : entities().identified(edge.start()));
     }
     if (entities().haveTheirKeys()) {
       VertexId start = entities().identified(edge.start());

@@ -3,9 +3,11 @@ package keystone.query.execution;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.value.EdgeValue;
+import keystone.query.execution.CreationStamps.Stamped;
 import keystone.query.graph.Footprint;
 
 /**
@@ -17,7 +19,7 @@ public final class Moves {
   private static final int ENTRY_BYTES = 80;
 
   private final Map<VertexId, VertexId> vertices = new HashMap<>();
-  private final Map<Long, Long> edgeIds = new HashMap<>();
+  private final Map<EdgeValue, EdgeValue> edges = new HashMap<>();
   private long sizeBytes;
 
   /** The end of a chain of moves, to which each of its links then leads at once. */
@@ -38,13 +40,17 @@ public final class Moves {
   }
 
   void add(EdgeValue from, EdgeValue to) {
-    edgeIds.put(from.id(), to.id());
-    sizeBytes += ENTRY_BYTES;
+    edges.put(bare(from), bare(to));
+    sizeBytes += 2L * ENTRY_BYTES + Footprint.of(from.start()) + Footprint.of(to.start());
+  }
+
+  private static EdgeValue bare(EdgeValue edge) {
+    return new EdgeValue(edge.id(), edge.type(), edge.start(), edge.start(), PropertyMap.EMPTY);
   }
 
   public void addAll(Moves later) {
     vertices.putAll(later.vertices);
-    edgeIds.putAll(later.edgeIds);
+    edges.putAll(later.edges);
     sizeBytes += later.sizeBytes;
   }
 
@@ -66,11 +72,15 @@ public final class Moves {
   }
 
   private EdgeValue edge(EdgeValue edge) {
+    EdgeValue last = follow(edges, edge);
+    VertexId start = vertex(edge.start());
     return new EdgeValue(
-        follow(edgeIds, edge.id()),
-        edge.type(),
-        vertex(edge.start()),
-        vertex(edge.end()),
-        edge.properties());
+            last.id(),
+            edge.type(),
+            start,
+            vertex(edge.end()),
+            edge.properties(),
+            last.formerStart())
+        .keepingId(Stamped.unpacked(last.start()).vertex(), Stamped.unpacked(start).vertex());
   }
 }

@@ -170,7 +170,13 @@ public final class Mutations {
         moves.add(from.packed(), new CreationStamps.Stamped(to, stamp).packed());
       }
     });
-    entities.replacements.movedEdges().forEach(moves::add);
+    Replacements replacements = entities.replacements;
+    replacements
+        .movedEdges()
+        .forEach((from, to) ->
+            moves.add(
+                from,
+                Vertices.replaced(to, end -> replacements.vertex(end, replacements.count()))));
     return moves;
   }
 

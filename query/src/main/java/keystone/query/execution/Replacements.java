@@ -93,12 +93,9 @@ public final class Replacements {
 
   EdgeValue edge(EdgeValue edge, int since) {
     EdgeValue last = Moves.follow(movedEdges, edge);
-    return new EdgeValue(
-        last.id(),
-        last.type(),
-        vertex(edge.start(), since),
-        vertex(edge.end(), since),
-        last.properties());
+    VertexId start = vertex(edge.start(), since);
+    return last.keepingId(original(vertex(last.start(), count)), original(start))
+        .between(start, vertex(edge.end(), since));
   }
 
   /** What a vertex that was right at an earlier count has become. */

@@ -82,12 +82,7 @@ final class Vertices {
   }
 
   static EdgeValue replaced(EdgeValue edge, UnaryOperator<VertexId> replacement) {
-    return new EdgeValue(
-        edge.id(),
-        edge.type(),
-        replacement.apply(edge.start()),
-        replacement.apply(edge.end()),
-        edge.properties());
+    return edge.between(replacement.apply(edge.start()), replacement.apply(edge.end()));
   }
 
   private static @Nullable Object replacedIn(

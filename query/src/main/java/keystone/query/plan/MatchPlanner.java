@@ -37,7 +37,7 @@ final class MatchPlanner {
   private final MatchPattern pattern;
   private final Predicates predicates;
   private final PageOrder order;
-  private final StartPlanner starts;
+  final StartPlanner starts;
   private final Uniqueness uniqueness;
   private final HopPlanner hops;
   private final RepeatPlanner repeats;

@@ -191,7 +191,7 @@ final class QueryPlanner {
   static void match(Builder target, List<Clause.Match> joined) {
     if (SelectorPlanner.suits(joined.getFirst())) {
       SelectorPlanner.plan(target, joined.getFirst());
-    } else {
+    } else if (!EdgeIdChoice.tryPlan(target, joined)) {
       new MatchPlanner(target, joined).planAs(joined.getFirst());
     }
   }

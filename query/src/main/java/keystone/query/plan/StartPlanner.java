@@ -4,13 +4,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
-import keystone.model.catalog.LabelMarks;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ByteLists;
@@ -34,6 +34,8 @@ final class StartPlanner {
   private final Predicates predicates;
   private final PageOrder order;
   private final ScanPlanner scans;
+  private boolean idsTellPlaces;
+  private @Nullable Expression idsPassedOver;
 
   StartPlanner(Builder builder, MatchPattern pattern, Predicates predicates, PageOrder order) {
     this.builder = builder;
@@ -42,6 +44,16 @@ final class StartPlanner {
     this.predicates = predicates;
     this.order = order;
     this.scans = new ScanPlanner(builder, predicates, order);
+  }
+
+  /** Plans for rows whose edges' element ids are all long ones. */
+  void assumeIdsTellPlaces() {
+    idsTellPlaces = true;
+  }
+
+  /** The element ids of edges from which it would have started if they were sure to be long. */
+  @Nullable Expression idsPassedOver() {
+    return idsPassedOver;
   }
 
   /** Whether a key that is known by now is computed in a way that some row may make fail. */
@@ -144,33 +156,54 @@ final class StartPlanner {
     return true;
   }
 
-  /** Takes a link whose id is known, unless a node may be the better start. */
+  /**
+   * Takes a link whose id is known. A short element id takes a scan of all edges, and so does any
+   * number, so those give way to whatever else may narrow the start. This does not go by indexes,
+   * so that they cannot change the order of pages.
+   */
   private boolean seekEdge(List<Link> remaining, Uniqueness uniqueness) {
     for (ScalarFunction kind : List.of(ScalarFunction.ELEMENT_ID, ScalarFunction.ID)) {
       for (Link link : remaining) {
         Expression ids = scans.canBind(link) ? idTest(link.name(), kind) : null;
-        if (ids != null && unbound().stream().noneMatch(node -> rivals(node, kind))) {
+        if (ids == null || unbound().stream().anyMatch(this::isLookedUp)) {
+          continue;
+        }
+        boolean mayTellPlaces = kind == ScalarFunction.ELEMENT_ID;
+        if ((mayTellPlaces && idsTellPlaces) || isOnlyClue(link, remaining)) {
+          idsTellPlaces = false;
           remaining.remove(link);
           scans.seek(link, ids, kind, uniqueness);
           return true;
+        }
+        if (mayTellPlaces && idsPassedOver == null) {
+          idsPassedOver = ids;
         }
       }
     }
     return false;
   }
 
-  /**
-   * An old edge's element id takes a scan of all edges, and so does any number. This does not go by
-   * indexes, so that they cannot change the order of pages.
-   */
-  private boolean rivals(String node, ScalarFunction kind) {
+  /** Whether any other start would go through all vertices, or through all edges of this type. */
+  private boolean isOnlyClue(Link link, List<Link> remaining) {
+    return predicates.mentioning(link.name()).stream()
+                .filter(term -> isOnlyAbout(link.name(), term))
+                .count()
+            <= 1
+        && unbound().stream()
+            .allMatch(node ->
+                predicates.mentioning(node).stream().noneMatch(term -> isOnlyAbout(node, term)))
+        && remaining.stream().allMatch(other -> other.equals(link) || scans.merit(other) < 0);
+  }
+
+  private boolean isOnlyAbout(String variable, Predicates.Term term) {
+    return predicates.areBound(term.mentions.variables, Set.of(variable));
+  }
+
+  private boolean isLookedUp(String node) {
     return pattern.candidates.containsKey(node)
+        || keyTest(node, Comparison.IN) != null
         || idTest(node, ScalarFunction.ELEMENT_ID) != null
-        || idTest(node, ScalarFunction.ID) != null
-        || predicates.testsOn(node).stream()
-            .anyMatch(test -> test.isExact() && !LabelMarks.isMark(test.key()))
-        || (kind == ScalarFunction.ID
-            && context.labels.required(predicates.labelsWrittenOn(node)).findAny().isPresent());
+        || idTest(node, ScalarFunction.ID) != null;
   }
 
   private List<String> unbound() {
@@ -181,13 +214,7 @@ final class StartPlanner {
     if (pattern.candidates.containsKey(node)) {
       return Integer.MAX_VALUE;
     }
-    if (keyTest(node, Comparison.IN) != null
-        || idTest(node, ScalarFunction.ELEMENT_ID) != null
-        || idTest(node, ScalarFunction.ID) != null) {
-      return ScanPlanner.MERIT_OF_A_LOOKUP;
-    }
-
-    return scans.merit(node);
+    return isLookedUp(node) ? ScanPlanner.MERIT_OF_A_LOOKUP : scans.merit(node);
   }
 
   private @Nullable Expression idTest(String node, ScalarFunction kind) {
