@@ -3,6 +3,7 @@ package keystone.proxy.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import keystone.wire.storage.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * parts that overlap it. That is what keeps a target from being answered twice.
  */
 final class Part {
+  /**
+   * A read with more targets, or more items in its filters' lists, is worth a packet and a thread
+   * of its own.
+   */
+  private static final int MAX_SHORT_ITEMS = 256;
+
   static final byte[] FROM_THE_START = {};
   static final int[] NO_NODES = {};
 
@@ -78,6 +85,16 @@ final class Part {
       }
       parent.hedges.add(this);
     }
+  }
+
+  /** Whether its request may take the connection of the writes (R13). */
+  boolean isShort(Read request) {
+    return !continues
+        && within.length == 0
+        && !request.background()
+        && !request.spec().isScan()
+        && request.ownChanges().isEmpty()
+        && request.serials().length + request.spec().comparedItems() <= MAX_SHORT_ITEMS;
   }
 
   /** Whether these targets have been asked of no other node. */

@@ -6,7 +6,6 @@ import keystone.wire.Network;
 import keystone.wire.Receiver;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.health.PeerHealth;
-import keystone.wire.storage.Read;
 
 /**
  * One loop's two ways to one storage process, and what it knows of that node. Short reads take the
@@ -16,12 +15,6 @@ import keystone.wire.storage.Read;
 final class ReadLink {
   /** With this much unsent, a large write is using the connection to the core address. */
   private static final long CROWDED_BYTES = 256 << 10;
-
-  /**
-   * A read with more targets, or more items in its filters' lists, is worth a packet and a thread
-   * of its own.
-   */
-  private static final int MAX_SHORT_ITEMS = 256;
 
   final NodeInfo node;
   final PeerHealth health;
@@ -89,17 +82,6 @@ final class ReadLink {
     this.health = health;
     core = new Way(network, node.coreAddress(), receivers);
     reads = new Way(network, node.readAddress(), receivers);
-  }
-
-  Way wayFor(Part part, Read request) {
-    boolean isShort =
-        !part.continues
-            && part.within.length == 0
-            && !request.background()
-            && !request.spec().isScan()
-            && request.ownChanges().isEmpty()
-            && request.serials().length + request.spec().comparedItems() <= MAX_SHORT_ITEMS;
-    return isShort ? forShortReads() : reads;
   }
 
   Way forShortReads() {

@@ -147,7 +147,7 @@ public final class ReadRouter {
     inFlight.put(part.requestId, part);
     standbys.add(part.share.detoured);
     links.countRequest(part.share.link);
-    part.way = part.share.link.wayFor(part, request);
+    part.way = part.isShort(request) ? part.share.link.forShortReads() : part.share.link.reads;
     part.way.peer.send(request);
     part.way.sent(part.requestId, nowNanos);
     sweeper.ensureRunning();

@@ -30,6 +30,7 @@ final class RebuildCatalogTest extends RebuildFixture {
           "users", Catalog::users,
           "teams", Catalog::teams,
           "idSecret", Catalog::idSecret,
+          "firstLocatedEdge", Catalog::firstLocatedEdge,
           "locks", Catalog::locks,
           "access", Catalog::access);
 
