@@ -1,10 +1,10 @@
 # Cheaper writes, and a shorter prepare
 
 The aim was to take half off what a write costs the proxy, the primary, the backups and the log's threads. **That was met only for backups.** All the changes
-together save about 12 µs of a traversal's 450, and the prepare is no shorter. This entry says where the rest is, and what each other idea could give.
+together save 10 to 13 µs of a traversal's 450, and the prepare is no shorter. This entry says where the rest is, and what each other idea could give.
 
 Real figures are from `churn --nodes 4` with the servers on 8 cores of a 32-core EPYC. Its other cores were full, and all share one L3 cache, so only ratios mean much.
-No run held 50 ms there. No answer was wrong.
+No run held 50 ms there. No answer was wrong in the runs that ended, and run 1 below was cut off before its check.
 
 ## Where a write's time went
 
@@ -69,7 +69,7 @@ different sizes, and some cache misses have probably moved to other code.
 ## The prepare's latency
 
 A primary's sync already overlaps its backups'. Both start from the turn that logs the prepare. Two other ideas ran in the simulator, with 24 nodes and seed 1:
-`simulate --packets 24 384 12 30`, and `simulate --noise 24`, whose loops are not paced. [The patch](cheaper-writes-votes.patch) is against 4fbd2903.
+`simulate --packets 24 384 12 30`, and `simulate --noise 24`, whose nodes are not paced. [The patch](cheaper-writes-votes.patch) is against 4fbd2903.
 
 | | Packets a traversal | Of those, nodes' to proxies | Syncs | Writes' p50, p99 | With noise |
 |---|---|---|---|---|---|
