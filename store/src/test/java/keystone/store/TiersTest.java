@@ -12,10 +12,15 @@ import static keystone.store.testing.Reads.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import keystone.blob.BlobStore;
+import keystone.blob.ForwardingBlobStore;
+import keystone.blob.Priority;
+import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -122,6 +127,30 @@ final class TiersTest {
     assertThat(status.coldReads() - coldReads).isLessThan(5);
     assertThat(status.footerBytes() + status.residentBytes() + status.cacheBytes())
         .isLessThanOrEqualTo(300_000);
+  }
+
+  @Test
+  void aHopThatLacksFewOfItsListsGoesBeforeColdOnes() {
+    TestStore test = loaded(300_000);
+    Set<Priority> asked = new HashSet<>();
+    test.restart(
+        new ForwardingBlobStore(test.blobs) {
+          @Override
+          public CompletableFuture<byte[]> get(String name, long at, int length, Urgency urgency) {
+            asked.add(urgency.priority());
+            return super.get(name, at, length, urgency);
+          }
+        },
+        _ -> {});
+    maintain(test);
+
+    asked.clear();
+    test.read(ALL_EDGES, vertices(0, 100));
+    assertThat(asked).containsExactly(Priority.QUERY);
+
+    asked.clear();
+    test.read(ALL_EDGES, vertices(0, 110));
+    assertThat(asked).containsExactly(Priority.LOOKUP);
   }
 
   @Test

@@ -51,6 +51,9 @@ public record Report(PrintStream out) {
       out.printf(
           "Answered requests alone, from their sending: p50 %s ms, p99 %s ms%n",
           timings.served().text(50), timings.served().text(99));
+      out.printf(
+          "Refusals: p50 %s ms, p99 %s ms%n",
+          timings.refusals().text(50), timings.refusals().text(99));
     }
     out.printf(
         Locale.ROOT,

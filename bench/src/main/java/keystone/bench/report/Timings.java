@@ -24,6 +24,7 @@ public final class Timings {
   private final long lastDueNanos;
   private final LongArrayList acknowledgedNanos = new LongArrayList();
   private final Latencies served = new Latencies();
+  private final Latencies refusals = new Latencies();
   private long slowestWriteNanos;
   private long firstColdAnswerNanos = Long.MAX_VALUE;
   private long slowestColdNanos;
@@ -66,6 +67,9 @@ public final class Timings {
     if (answered && stream != Traffic.COLD) {
       served.answered(schedule.doneNanos(request) - schedule.sentNanos(request), duringRun);
     }
+    if (schedule.outcome(request) == Outcome.REFUSED) {
+      refusals.answered(schedule.doneNanos(request) - schedule.sentNanos(request), duringRun);
+    }
     if (stream == Traffic.COLD && answered) {
       firstColdAnswerNanos = Math.min(firstColdAnswerNanos, dueNanos + latencyNanos);
       slowestColdNanos = Math.max(slowestColdNanos, latencyNanos);
@@ -107,6 +111,11 @@ public final class Timings {
   /** Only answered requests, and from their sending: the server's part of an overload. */
   Latencies served() {
     return served;
+  }
+
+  /** How long refused requests took, from their sending. */
+  Latencies refusals() {
+    return refusals;
   }
 
   public List<Latencies> bySecond(Traffic stream) {

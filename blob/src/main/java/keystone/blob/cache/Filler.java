@@ -94,7 +94,7 @@ final class Filler {
     essentialByEndpoint =
         store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
     queues.addAll(essentialByEndpoint);
-    for (Rank rank : List.of(Rank.SERVED, Rank.NEXT, Rank.SPARE, Rank.UNWANTED)) {
+    for (Rank rank : List.of(Rank.SERVED, Rank.NEXT, Rank.SPARE)) {
       ordinary.put(rank, new Queue(Urgency.BACKGROUND));
     }
     queues.addAll(ordinary.values());
@@ -125,7 +125,7 @@ final class Filler {
   /** Goes over an object from its start, fetching whatever has no copy. */
   void add(CachedObject object) {
     enqueue(object);
-    if (object.rank == Rank.UNWANTED || object.cachedBytes() == object.sizeBytes) {
+    if (object.cachedBytes() == object.sizeBytes) {
       remove(object);
     } else if (queueOf(object).full) {
       settle(object);
@@ -197,7 +197,7 @@ final class Filler {
   }
 
   private void enqueue(CachedObject object) {
-    if (object.filled != null && !object.forgotten && object.rank != Rank.UNWANTED) {
+    if (object.filled != null && !object.forgotten) {
       object.nextBlock = 0;
       queueOf(object).incomplete.add(object);
     }

@@ -12,9 +12,7 @@ public enum Rank {
   /** Its reads come here if another node fails. */
   NEXT,
   /** They do so only after a second failure. */
-  SPARE,
-  /** Not worth fetching. What is there stays until its room is needed. */
-  UNWANTED;
+  SPARE;
 
   boolean isAbove(Rank other) {
     return compareTo(other) < 0;

@@ -44,7 +44,7 @@ final class Region {
 
   Worth worth() {
     int[] pagesByRank = new int[Rank.values().length];
-    Rank best = Rank.UNWANTED;
+    Rank best = Rank.SPARE;
     long reads = 0;
     for (Copy copy : copies) {
       Rank rank = copy.object.rank;

@@ -72,7 +72,7 @@ public final class ExistenceLookup {
   public CompletableFuture<Void> load() {
     coldReads += fetches.wantedCount();
     boolean goesFirst =
-        fetches.wantedCount() <= PartitionReader.LOOKUP_PIECES || fetches.wantsOnlyYoung();
+        fetches.wantedCount() <= PartitionReader.LOOKUP_PIECES || fetches.isUsuallyWarm();
     return fetches.loadIfRoom(
         new Urgency(goesFirst ? Priority.LOOKUP : Priority.QUERY, PartitionReader.LOOKUP_MILLIS, 0),
         0,

@@ -179,8 +179,8 @@ public final class PartitionReader {
     if (isLookup && fetches.wantedCount() <= LOOKUP_PIECES) {
       return new Urgency(Priority.LOOKUP, Math.min(timeoutMillis, LOOKUP_MILLIS), request.team());
     }
-    // A warm hop lacks its window after a failover, just when cold ones crowd the store.
-    boolean isWarm = !request.spec().isScan() && fetches.wantsOnlyYoung();
+    // A warm hop lacks something after a failover, just when cold ones crowd the store.
+    boolean isWarm = !request.spec().isScan() && fetches.isUsuallyWarm();
     return new Urgency(isWarm ? Priority.LOOKUP : Priority.QUERY, timeoutMillis, request.team());
   }
 

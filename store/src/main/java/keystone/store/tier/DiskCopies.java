@@ -4,7 +4,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import keystone.blob.cache.CachingBlobStore;
 import keystone.blob.cache.Rank;
-import keystone.store.manifest.SegmentRef.Age;
 
 /**
  * Tells the disk cache what {@link Rank} each object has. Guarded by the {@link ObjectTable}.
@@ -12,13 +11,9 @@ import keystone.store.manifest.SegmentRef.Age;
  * <p>A primary's and its successor's young segments are <em>essential</em>: every warm query needs
  * them, and must not meet the blob store after an eviction or a failover. A successor also keeps
  * the end of each segment, where the key pages are that nearly every write will need, and a primary
- * fetches that first. The last in line fetches no edges that have left their window, which would be
- * a third of what moves take from the blob store.
+ * fetches that first.
  */
 final class DiskCopies {
-  /** The last in line is next while the successor moves, which takes no longer than this. */
-  private static final int PASSING_ROUNDS = 20;
-
   private final CachingBlobStore blobs;
   private final AtomicLong awaitedBytes = new AtomicLong();
 
@@ -58,10 +53,6 @@ final class DiskCopies {
     return isAwaited(object) ? copy : CompletableFuture.completedFuture(null);
   }
 
-  static void endRound(StoredObject object) {
-    object.roundsNextInLine = object.heat.isSuccessor() ? object.roundsNextInLine + 1 : 0;
-  }
-
   /** The size of the awaited objects that are still being copied. Any thread. */
   long awaitedBytes() {
     return awaitedBytes.get();
@@ -74,11 +65,6 @@ final class DiskCopies {
     if (!object.heat.isStandby()) {
       return Rank.SERVED;
     }
-    if (object.heat.isSuccessor()) {
-      boolean mayPass =
-          object.diskRank == Rank.UNWANTED && object.roundsNextInLine < PASSING_ROUNDS;
-      return mayPass ? Rank.UNWANTED : Rank.NEXT;
-    }
-    return object.age() == Age.OLD ? Rank.UNWANTED : Rank.SPARE;
+    return object.heat.isSuccessor() ? Rank.NEXT : Rank.SPARE;
   }
 }

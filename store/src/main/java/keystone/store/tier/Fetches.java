@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * #wantedCount} rose or {@link #takeFailure} had something to say.
  */
 public final class Fetches {
+  /** A read that finds this many of its lists in the cache for each that it lacks is a warm one. */
+  private static final int WARM_HITS_A_MISS = 4;
+
   private final Tiers tiers;
   private final List<Piece> wanted = new ArrayList<>();
   private @Nullable Round lastRound;
@@ -36,6 +39,7 @@ public final class Fetches {
   private long heldBytes;
   private long keptRoomBytes;
   private int youngPages;
+  private int cachedLists;
   private boolean isRefused;
   private @Nullable HeldPieces held;
   private @Nullable Throwable failure;
@@ -112,8 +116,11 @@ public final class Fetches {
     return youngPages;
   }
 
-  /** Whether all that is wanted is of young segments, as for a warm query that lacks its window. */
-  public boolean wantsOnlyYoung() {
+  /** Whether the read is one that is made often: it lacks few of its lists, or only young ones. */
+  public boolean isUsuallyWarm() {
+    if (wanted.size() <= cachedLists / WARM_HITS_A_MISS) {
+      return true;
+    }
     for (Piece piece : wanted) {
       if (!piece.object.isYoung()) {
         return false;
@@ -227,6 +234,7 @@ public final class Fetches {
     ByteReader cached =
         cache.get(hash, segment.number, PieceCache.detailOfList(list), held == null);
     if (cached != null && record.find(cached, vertex, footer.shapes())) {
+      cachedLists += held == null ? 1 : 0;
       return true;
     }
     if (!footer.mayContain(vertex.hash())) {

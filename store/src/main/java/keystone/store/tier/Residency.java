@@ -219,7 +219,6 @@ final class Residency {
             plan.bodies.containsKey(object),
             plan.footers.contains(object),
             object.heat.isStandby());
-    DiskCopies.endRound(object);
     if (object.loading) {
       return;
     }

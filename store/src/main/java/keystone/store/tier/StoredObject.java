@@ -57,7 +57,6 @@ public abstract class StoredObject {
   @Nullable CompletableFuture<Void> diskCopy;
 
   Rank diskRank = Rank.SPARE;
-  int roundsNextInLine;
   boolean endOnDisk;
 
   /** What the last plan made of it, or null before the first. */

@@ -108,24 +108,9 @@ class DiskCopiesTest {
     DiskCache cache = cacheOf(20 << 20);
     DiskCopies copies = new DiskCopies(cache);
 
-    tend(copies, List.of(object("a", SegmentRef.Age.ANY, true), object("b", false)), 60);
+    tend(copies, List.of(object("a", true), object("b", false)), 60);
 
     assertThat(cache.cachedBytes("a") + cache.cachedBytes("b")).isEqualTo(2 * OBJECT_BYTES);
-  }
-
-  @Test
-  void butNoOldEdgesOfOneThatIsOnlyBrieflyNextInLine() {
-    DiskCache cache = cacheOf(20 << 20);
-    DiskCopies copies = new DiskCopies(cache);
-    Segment old = object("old", true);
-    tend(copies, List.of(old), 30);
-
-    old.heat.setSuccessor(true);
-    tend(copies, List.of(old), 10);
-    assertThat(cache.cachedBytes("old")).isZero();
-
-    tend(copies, List.of(old), 15);
-    assertThat(cache.cachedBytes("old")).isEqualTo(OBJECT_BYTES);
   }
 
   @Test
@@ -185,7 +170,6 @@ class DiskCopiesTest {
 
   private void tend(DiskCopies copies, List<Segment> objects, int rounds) {
     for (int round = 0; round < rounds; round++) {
-      objects.forEach(DiskCopies::endRound);
       objects.forEach(copies::keep);
       simulation.runFor(Duration.ofSeconds(1));
     }
