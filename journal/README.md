@@ -26,13 +26,14 @@ product as it is now.
 | [pins](pins.md) | How a long read keeps its version |
 | [transaction-core](transaction-core.md) | One owner for each policy of the proxy's transactions |
 | [transaction-phases](transaction-phases.md) | A transaction's phases as a sealed type, and rights that review themselves |
-| [batches](batches.md) | A design, not built, for running a period's statements as one |
+| [batches](batches.md) | Reads of one text that share a run: built, measured at 3% of the CPU, and not kept |
 
 ## Replication and slow machines
 
 | Entry | Subject |
 |---|---|
 | [replication](replication.md) | The write-ahead log, replication and recovery |
+| [cheaper-writes](cheaper-writes.md) | Where a write's CPU goes, backups that defer applying, and why they do not answer the proxy |
 | [long-turns](long-turns.md) | Passes over a whole log that stalled a node, and what the waits for batches cost |
 | [write-cost](write-cost.md) | What a write costs the storage nodes |
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |
@@ -105,7 +106,7 @@ product as it is now.
 | [common-values](common-values.md) | Not fetching a property that is nearly always the same |
 | [labels](labels.md) | Several labels on a vertex |
 | [vertex-ids](vertex-ids.md) | Vertex ids that JavaScript holds exactly |
-| [edge-ids](edge-ids.md) | A design, not built, for finding an edge by its id |
+| [edge-ids](edge-ids.md) | Finding an edge by its id |
 | [batches-and-tools](batches-and-tools.md) | `CALL { } IN TRANSACTIONS`, and what Neo4j's tools need |
 | [dynamic-labels](dynamic-labels.md) | Labels from a row, by planning the clause for each combination of names |
 | [connectors](connectors.md) | Spark's pages, the Parquet export, and APOC |
@@ -213,6 +214,9 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
 | [wide-tail.patch](wide-tail.patch) | `80b78e60` | Switches that turn while a cluster serves, and a timer for each stage | [wide-tail](wide-tail.md) |
 | [wide-switches.patch](wide-switches.patch) | `61458d70` | Settings that take turns by the wall clock, and latencies by setting | [wide-switches](wide-switches.md) |
+| [batches.patch](batches.patch) | `b377fc8a` | Reads of one text share a run | [batches](batches.md) |
+| [cheaper-writes-switches.patch](cheaper-writes-switches.patch) | `4fbd2903` | Switches for deferring backups and held batches | [cheaper-writes](cheaper-writes.md) |
+| [cheaper-writes-votes.patch](cheaper-writes-votes.patch) | `4fbd2903` | Backups answer the proxy | [cheaper-writes](cheaper-writes.md) |
 | [relays.patch](relays.patch) | `28688f41` | Reads and writes through one node of each group | [relays](relays.md) |
 | [wide-causes.patch](wide-causes.patch) | `18ada371` | Switches for hedging, sockets and priorities, and a log of stalls | [wide-causes](wide-causes.md) |
 | [packet-gaps-switches.patch](packet-gaps-switches.patch), [group-commit.patch](group-commit.patch) | See its entry | Switches for the gaps, and commits that wait for each other | [packet-gaps](packet-gaps.md) |

@@ -107,3 +107,11 @@ On 8 cores of a quiet machine at 13,000 a second, `fraud` took 497, 508 and 500 
 the changes above neither cost nor saved anything that shows there.
 
 In `bench wide`'s `identity`, storage nodes' read loops take as much as the proxy, and a third of that is index lookups that visit all 1,024 partitions.
+
+## On crowded hosts
+
+Profiles of [two proxies among 24](wide-switches.md) showed all three loops at work, for a load of 0.2 to 0.4 cores. Reading gave two causes.
+
+- A sixth of the traversals and a third of the writes took over 50 ms there, nearly all of it waiting. Few connections had eight quick transactions in a row, so most stayed on their
+  own loops. Now a wait for the cluster counts only as far as the nodes worked for it.
+- The mean load was wall time, and these loops stalled for 0.2 s in each second. Now the mean is the threads' CPU time. A loop that stays full is still found by wall time.

@@ -1,157 +1,121 @@
-# Running a period's statements as one: a design
+# Running a period's statements as one
 
-**Nothing here is built.** It is a plan to build from. Each figure is marked as *measured*, *derived* by arithmetic from measured ones, or
-*estimated*. The measurements are from an earlier profile and prototype of release 0.3.1, and were not repeated for this entry.
-
-## The choice in short
-
-- **Reads** of one plan and one user that get the same version run as one pipeline, in which each statement is one input row. A read that
-  has shown its client nothing can always run again alone. That is the answer to every trouble, so the batch never has to assign blame.
-- **Writes** keep their own fiber, write set and transaction id. They share the version, the tick and the messages to each node.
-- **Only combined updates share an id,** since they write the same row. They alone change the log.
-
-This should save 25 to 38 µs of the 347 that a traversal and its writes cost (estimated). The target of 230 needs three times that, so
-batches are one step of several.
+Auto-commit reads of one text were made to share a run. **That saves about 6% of a loaded proxy's CPU and 3% of the nodes' loops, adds 2 ms to a read, and
+served no more in overload. So it is [a patch](batches.patch), and not in the product.** The estimate had been 12% of the proxy, and the aim was to halve it. Figures are
+measured, on an AMD EPYC virtual machine with a load average of about 30, unless they are marked. CPU is µs for a traversal and its writes.
 
 ## The problem
 
-Measured on 8 EPYC cores, with `churn` at 17,000 traversals a second, in µs for a traversal and its 0.75 writes. The totals are from
-threads' counters. The shares within them are from a profile on another machine.
+At 17,000 traversals a second the proxy took 140 of 347 µs: sockets 42, the executor 25, transactions and fibers 23, routing 20, commits 18 and
+Bolt 12. No method stood out, since each statement pays a little everywhere, on cold caches. A prototype that recognised five texts of the benchmark
+had saved 22 µs through the executor, and 32 with plans written by hand. It had no rights, quotas or cancellation, and added 6 ms to the median.
 
-| Proxy | 140 | Nodes' loops | 120 |
+| Option | Estimated gain | Verdict |
+|---|---|---|
+| A fiber for each statement, and shared messages | 6 | Leaves the executor and the fibers alone |
+| Compiled plans | 14 at most | A second executor |
+| **One pipeline for the reads of one text** | 17, and up to 5 on nodes | Built |
+
+## What was built, and where it left the first design
+
+| First design | Built | Why |
+|---|---|---|
+| Each seat waits for its own version, in a new phase. The batch has its own fiber and attempt, and does not speculate | The first statement's transaction runs the batch as an ordinary speculative read, once the seats are closed. No new phase | With four seats, a fifth transaction is a quarter more overhead. And T2 needs no argument |
+| Gather whoever one snapshot reaches | Gather until just before the period ends, when packets usually leave | The prototype's 6 ms is probably a period of gathering and one of waiting for the version. That was reasoned, and not traced |
+| Plan the text as a subquery, with parameters as columns, and compare the two plans | Plan it as usual, with one more slot for the seat. A constant stays a constant, with a value for each seat | Push-down is then decided by the same code. `datetime() - duration('P30D')` works without a rule of its own |
+| Parameters that a step needs once are part of the batch's key | A step that asks for the one value dissolves the batch if seats differ | No list of such steps to keep right. A text that keeps dissolving runs out of credit |
+| A vertex is read once for all seats, and refusals are kept in a set | A vertex is read once for each seat | Each target has one seat, one operand and one payer. No cache can hold a refusal |
+| Reasons `COLD` and `LONG` | Only `COLD`. The proxy tells a long list from the cursor | One change fewer on the wire |
+| Explicit transactions too | Only auto-commit | See below |
+
+A filter whose operand differs by seat stays in the read's description, with a marker in place of the operand. So the code for rights, which
+asks what properties a read tests, needed no change. On the node it is the same test as a hop's bound.
+
+## What it gains
+
+One warm cluster took turns of 4 s with and without sharing, through a switch that was not kept. It was `churn` at size 1, with four nodes on
+8 cores. The loops' CPU is from `schedstat`, and times are means within the proxy.
+
+| At 13,000 a second, 6 and 7 turns | Shared | Alone |
+|---|---|---|
+| The proxy's loops | 148 (133 to 158) | 156 (147 to 162) |
+| The same, in the last three turns, when the compiler had settled | 141 | 155 |
+| The nodes' loops | 156 | 161 |
+| Requests to nodes for a traversal | 2.9 | 4.9 |
+| A read, ms | 17.9 | 15.7 |
+| A write, ms | 23.9 | 26.2 |
+| Reads answered by a shared run; that left one | 81%; 0.6 to 6% | |
+| Seats in a run, on each of four loops | 4.4 | |
+
+No answer was wrong, of 1,509,868. Writes probably gain because [packets leave sooner](packet-gaps.md) when fewer of them carry several messages.
+With one loop, 5,000 a second, few writes and all data in memory, the proxy took 89 against 97, with 5 seats in a run.
+
+| Offered 26,000, turns of 3.5 s | Shared | Alone |
+|---|---|---|
+| Served | 16,560 (10,015 to 19,464) | 16,600 (11,495 to 21,119) |
+| The proxy's loops | 138 | 146 |
+| Seats in a run; reads that left one | 7.6; 4 to 10% | |
+
+One turn without sharing is left out, since the whole cluster stood still in it, for a reason that was not found.
+
+**The comparison of whole builds decided nothing, and does not rule out harm.** It was the Small shape at 17,000 a second, before the second mistake
+below was mended. The host withheld CPU from all three runs with sharing, and from one without. Exactly those four collapsed.
+
+| In order | Withheld, s | Served | CPU |
 |---|---|---|---|
-| Sockets and polling | 42 | Finding and walking lists | 30 |
-| Executor | 25 | Sockets and sleeping | 25 |
-| Transactions and fibers | 23 | Primaries | 19 |
-| Routing reads | 20 | Each read's overhead | 15 |
-| Commits and ticks | 18 | Backups | 12 |
-| Bolt | 12 | Cold reads, ticks and upkeep | 19 |
+| Without | 475 | 9,191 | 635 |
+| With | 354 | 13,848 | 478 |
+| Without | 1 | 16,995 | 386 |
+| With | 101 | 11,232 | 599 |
+| Without | 1 | 16,994 | 382 |
+| With | 75 | 11,696 | 560 |
 
-Jobs, the directory, logs and the JVM take the other 87. Statements already share ticks and packets, so a batch saves nothing on sockets.
-It can reach 86 µs of the proxy and 46 of the nodes.
+## The roofline
 
-A prototype recognised five texts of the benchmark, and had no rights, quotas or cancellation. The proxy's CPU, measured twice on a busy Xeon:
+A profile at 13,000 a second, with sharing, as shares of the proxy:
 
-| | µs | Saves, scaled to the 140 (derived) |
-|---|---|---|
-| As today | 167, 161 | |
-| Reads of one text joined by `UNWIND`, through today's executor | 142, 135 | 22 |
-| All reads in one plan written by hand | 131, 122 | 32 |
-| That, and new transfers joined by `UNWIND` | 120, 115 | 40, so 8 for the writes |
-
-On the EPYC its last row served a quarter more in overload. **The nodes barely moved, and traversals' median rose from 11–13 ms to 17–18** (measured).
-
-### How large a batch is (derived)
-
-A period of 3 ms brings 51 traversals and 38 writes, to three or four loops. One loop therefore has about six of the commonest traversal,
-two of the rarest, and nine transfers.
-
-- A hop asks 1.8 of the four nodes ([measured](request-path.md)). Joining by plan turns a loop's 27 requests for one hop into 14.
-- Nine transfers have 18 shares, which fall in about 16 of 64 partitions. **One transaction for all nine would save an eighth of the
-  prepares.** One message for each node turns 18 into 4, whoever owns them. A tick already carries ids as a `SequenceSet`.
-- With 19,200 a second through 24 proxies, a proxy gets 2.4 traversals in a period. **Batches do nothing there,** nor at light load. They pay
-  where a proxy is busy.
-
-## Options
-
-All gains are estimated, in µs of the 347.
-
-| | Proxy, reads | Proxy, writes | Nodes | In all | Lines | Against it |
-|---|---|---|---|---|---|---|
-| A. One pipeline and one transaction, for reads and writes | 17 | 6 | 4–17 | 27–40 | 3,500 | Each write needs its own overlay, counters and feed section. One conflict or unknown outcome hits all |
-| B. A fiber for each statement, and shared messages | 6 | 4 | 4–17 | 14–27 | 900 | The executor and the fibers, 48 µs, are untouched |
-| **C. A for reads, B for writes** | 17 | 4 | 4–17 | **25–38** | 2,000 | Two mechanisms |
-| D. Compiled plans, and no batches | 14 at most (derived from plans written by hand) | | | 14 | | A second executor |
-
-- A's 17 is the prototype's 22, less 5 for the transaction, meter, deadline and result stream that each statement must keep. Its 6 is the 8, less 2.
-- B's 6 is under a third of routing. Every vertex is still hashed and every reply split, and each fiber still wakes for each hop.
-  Running statements of one text back to back, for the caches' sake, gained [2% at most](request-path.md) (measured).
-- The nodes' range is 0 to 5 for reads, and 4 to 12 for writes. Its upper end needs backups that apply lazily, which is separate work.
-
-C gets nearly all of A's gain, and leaves the commit protocol alone. The commonest write reads nothing (W11), so it has little to share in a pipeline.
-
-## Reads
-
-### Joining
-
-`StatementRun.run` offers a *seat* where it now decides to speculate. A statement takes one on its first try if all of these hold.
-
-1. It only reads, is expected to come alone (`Forecast`), and has no checkpoint, idempotency key or `PROFILE`.
-2. Its loop is paced. So **a lone client takes today's path,** speculation included.
-3. Its plan can be lifted, and has credit in `StatementHabits`. Leaving a batch costs credit, as a failed speculative write does.
-4. No audit rule is in force.
-
-It first passes `Clearance.admit` and `meter.start()`, so refusals and queues are as today. It then asks for its version, and enters a new phase:
-
-```java
-record Seated(Seat seat, DirectoryAccess.Request request) implements Phase {}
-```
-
-| From | To | When |
-|---|---|---|
-| `Asking` | `Seated` | It takes a seat |
-| `Seated` | `Asking` | It leaves, or nobody joined it. `current()` then runs it alone, at the same version |
-| `Seated` | `Idle` | An auto-commit statement has its rows, and has noted the version |
-| `Seated` | `Running` | An explicit transaction has them. It gets an attempt at that version, marked as not blind |
-| `Seated` | `Idle`, `Closed` | It is terminated. `letGo` frees the seat and cancels the request |
-
-The switches in `AttemptSeries` will not compile until they handle it.
-
-**A batch is the seats of one loop that one snapshot reaches in one turn, with the same key.** The key is the plan, the `Identity`, and the
-values of the parameters that were not lifted. So there is no new timer, and T2 holds since each seat waited for its own version. A batch has at
-most 64 seats, so that a set of them is a `long`. It does not speculate: a reply has one `unchangedSince`, so one changed vertex would void
-all. That costs [about 1 ms](early-reads.md) of median.
-
-The batch has a fiber, a `Lifeline` and a read-only `Attempt` of its own, with a `Caller` for that identity. A seat's fiber sleeps once.
-
-### Lifting a plan
-
-The executor already runs a subquery once for many rows, and [sorts, limits and groups within each row's origin](executor.md). So the lifted
-plan is the statement planned as a subquery, whose argument has a row for each seat. It holds the seat's number, its statement's time, and its
-parameters. The last step sends each row to its origin's seat. An aggregate over no rows still gives each origin a row, as in any `CALL { }`.
-
-Plan it from the syntax tree, when two seats first meet, and cache it beside the plain plan.
-
-| A parameter or call that is | Becomes |
+| | % |
 |---|---|
-| Evaluated in the proxy, or a start's key | A column |
-| A filter's operand on a node, as `$since` is | A column, sent for each target (see the wire) |
-| A `SKIP`, a `LIMIT`, a bound of a path, a label, a type or an `IN` list on a node | Part of the batch's key |
-| A procedure, `rand()`, `LOAD CSV`, a scan or an index seek | A reason not to lift. These are seldom short |
+| Sending to clients, which is one `send` for each answer | 14 |
+| Receiving, sending to nodes, polling and sleeping | 11 |
+| Shared runs, for four fifths of the reads | 14 |
+| The fifth that ran alone | 6 |
+| Running writes and preparing them | 12 |
+| The rest: Bolt, sessions, replies, commits, switching fibers and the collector | 43 |
 
-**Any text works, since one that is not lifted runs as it does today.** A lifted plan must push down all that the plain one does. Compare
-the two plans' descriptions, and refuse to lift if they differ in a filter or a limit. Otherwise a batch reads more than its statements would.
+A statement in a shared run therefore costs about five eighths of one alone (derived). Even free runs would save only a fifth of the proxy. What
+remains in them is mostly paid for each row: a traversal meets 110 to 140 edges. No method of ours took over 2%, so no plain saving was worth
+a change. The largest were the filter of outliers at 2%, reading the clock at 1.7%, and `Reliance` at 1%. The proxy allocates 38 KB for a traversal, as before.
 
-The seat's number is a slot that every reading step demands. A hop thus knows which seats want each of its input vertices.
+## Mistakes
 
-### What each statement keeps
+- **Whoever was at a reply's cursor left.** But a reply also fills up with the sum of many short lists, and then innocent statements left until the
+  text lost its credit. The simulator's tiny replies showed it. Now a seat leaves only if its list is most of the reply.
+- **A statement chose its batch before it queued for room.** In an overload that batch had closed, or had nobody else in it, so the statement could hold a
+  place while it gathered in vain. This was found by reading, after the comparison above. Its cost was not measured.
+- `ORDER BY` with `LIMIT` sorted all rows as soon as there were several origins. That was 3.5% of the proxy with one loop, and is 0.8% with four now.
+  Subqueries get the same saving.
+- One pause of 24 ms made a loop forget a crowd, so the first statement of each burst ran alone.
+- The first measurements showed a third of the answers wrong, with and without sharing. Those that were looked at had more edges than expected. Load generators had been
+  killed before they noted their writes, and fresh clusters showed none.
 
-| | How |
-|---|---|
-| Rows | The seat holds them, charged to its own memory account, until the batch ends. Its own fiber then passes them through its `ResultBuffer`, so `PULL` sizes and slow clients delay no other |
-| Counters, warnings | A read has no counters. A plan's warnings are the same for all, and one that arises in the run dissolves the batch |
-| Error | The batch reports none. Any failure dissolves it, and each statement meets its own alone, or does not |
-| Timeout, cancellation | Its own `Lifeline` wakes it. The batch drops that seat's rows at the next step, and ends when no seat is left |
-| Rights | All seats have one user, and so one `ReadFilter`. Each hop's notes (G2) go to the `Clearance` of the seats that are in its input. If `Clearance.changes()` moves during the run, the batch dissolves. Rows leave through `checkRights` as today |
-| Quota | Each holds its own place. The batch's CPU and the nodes' work are divided by the rows read for each seat, plus one. All are of one team. The batch may use one transaction's memory, so none passes that would fail alone |
-| Audit record | Rule 4 keeps audited statements out. To let them in, pass the notes of each row's labels to its own seat |
-| Idempotency key, feed event | A read that joins has neither |
-| `SHOW TRANSACTIONS`, costs, the slow log | Its `ProxyTransaction` exists as today |
+## The decision
 
-### Leaving
+The gain is about 3% of a cluster's CPU, at the peak only. Against it stand a thousand lines in the path of every read, a change of the read's message, a longer read, and a
+comparison of whole builds that did not rule out harm in overload. It also leaves out the drivers' `executeQuery`. It would be worth taking up again if a quiet comparison
+showed a higher peak. Before that it needs a second reader, a generated test with limited users, and a trial of its broken variant T11e.
 
-| Cause | Who leaves |
-|---|---|
-| A node refuses a target as cold, or as too long for one chunk | The seats that wanted it |
-| A seat's rows pass `History.MAX_ROW_BYTES` | That seat |
-| An error, a `RetryReason`, a change of rights, or a whole time slice without a wait | All |
+## Not done
 
-A leaver wakes at once, and starts again alone. It is no replay, and does not go to `RetryPolicy`. The batch goes on as if the refused list
-were empty, and drops that seat's rows. **A refusal must not enter the executor's cache of fetched vertices as an absence:** a seat that reaches
-the vertex later would get a wrong answer. Keep refused vertices in a set, and make whoever meets one leave.
+- **Explicit transactions,** which `executeQuery` uses. A second statement needs an attempt at the same snapshot. So either every batch pays for a
+  recheck, or a replay at a later version fails transactions that succeed today.
+- Waiting for the disk cache, and leaving only for the bucket. Leavers waste their share of a run, and there were up to 10% in overload.
+- Path searches and checks of marks name no seats, so a cold vertex there dissolves the run. Only a hop's filters may differ by seat.
+- A proxy that gets two traversals in a period, as in a wide cluster, seldom shares any.
 
-Pending transactions need nothing new: R4 asks that node again for all, which costs one round trip. A slow node delays the whole batch until
-the hedge, where it now delays only those that ask it.
+# The design for writes
+
+What follows was planned together with the above. Its figures are estimated or derived, and other entries say what became of it.
 
 ## Writes
 
@@ -163,20 +127,6 @@ Rows, counters, errors, timeouts, rights, quotas, audit records, idempotency key
 on is shared. To leave is to be refused, and to replay as today. A resend goes alone, or in the next group, and W3 covers both.
 
 **Unknown outcomes** stay with each id (W4, W16). No batch ever runs a write again, so the prototype's unsafe fallback does not exist.
-
-## The wire and the log
-
-All of it is gated by `Level.THIRD`. Below that, nobody takes a seat and no group is sent.
-
-| Where | Change |
-|---|---|
-| `ReadSpec`, `ReadInput` | A filter may take its operand from a column of the input, as `Expand.bound` does for one filter today. Chunks are skipped by each target's own operand |
-| `Read` | A flag, *quick*. The node does not set such a request aside, and never returns a cursor |
-| `ReadReply.Reason` | `COLD` and `LONG`, for single targets of a quick read. The node starts the cold fetch, since the leaver will ask. `HopRead` neither hedges nor retries them |
-| Proxy to primary | `Prepares`: the process once, and a list of whole prepares. `Outcomes`: a list of partition, id and version. Each has a reply that is a list |
-| The log, appends, ticks, segments | **Nothing** |
-
-A prepare of several rounds (W13) is never grouped. The groups assume nothing about who logs a prepare, so they outlive a change of replication.
 
 ## Combined updates
 
@@ -215,19 +165,3 @@ ranges and scans. Those who do not ask never make it. Such an attempt does not m
 - With guards, the order of commits is a serial order. A serializable read therefore needs only its snapshot, and may take a seat. An explicit
   transaction that may go on to write takes none, since the batch does not record its reads.
 - Its prepares go in groups as any others do. A combined group is serial within itself, and carries the guards of its serializable members.
-
-## The order of work
-
-Measure each step alone, and stop where one does not pay.
-
-1. **Count first:** seats for each key and snapshot, in `churn` at its peak. If the mean is under three, versions come more often than
-   periods. Then gather until the loop next sends, and run at the last seat's version. The prototype gathered so, and its median rose by 6 ms for a
-   reason that nobody has traced. The benchmark's 1,024 connections cannot carry 30,000 a second above a mean of 19.4 ms.
-2. Lifted plans, with operands for each target. `DifferentialTest` runs every generated read alone and lifted, with several sets of parameters.
-3. Seats and quick reads. Count the leavers: each wastes its share of the hops so far.
-4. Groups of prepares and outcomes.
-5. Combined updates, and then serializable transactions.
-
-The simulator's loops must be made to seat statements, beside faults and changes of rights. It should catch these broken variants: a seat
-that takes a version from before it arrived; a key without the user; a refusal cached as an absence; one seat's operand used for all; a leaver's
-rows delivered; a member's error sent before its group commits; and a guard dropped after its check.
