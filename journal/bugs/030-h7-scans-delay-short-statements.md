@@ -1,4 +1,4 @@
-# Scans together delay short statements past their bound (open)
+# Scans together delay short statements past their bound
 
 **Found by** the measurer of 0.3.0, a model: four scans beside 12,000 traversals a second had 182 requests refused. On four cores they were
 [late, and none was refused](030-h1-flushes-after-an-outage.md#relatives-that-did-not-show).
@@ -23,4 +23,4 @@ more than is spare. This explains the model below. It need not explain the four 
 **It was not kept.** It keeps one promise by dropping the other, and leaves a core idle. Real scans would also all reach the second half of their timeout, and
 then run unpaced together. A fix has to let only so many long reads run at once and fail the rest as retryable, which "they still finish" rules out.
 
-**Test.** `LongReadPaceTest.manyScansTogetherGetNoMore` is expected to fail.
+**Test.** `LongReadPaceTest.manyScansTogetherGetNoMore` failed until [long reads queued](../long-read-queue.md).

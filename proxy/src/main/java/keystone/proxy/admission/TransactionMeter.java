@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Meter;
-import keystone.proxy.waiting.Stage;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -16,22 +15,19 @@ import org.jspecify.annotations.Nullable;
  * evenly and then run undisturbed. One that costs more pays as it goes, in instalments.
  */
 public final class TransactionMeter implements Meter {
-  private static final double INSTALMENT_NANOS = 2e6;
+  static final double INSTALMENT_NANOS = 2e6;
   private static final double MIN_ADVANCE_NANOS = 1e6;
   private static final double COLD_DEPOSIT_NANOS = 5e6;
   private static final double MAX_ADVANCE_NANOS = 50e6;
 
   /** A step that has waited this long, with no cold read to explain it, is late. */
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(25);
+  static final long LATE_NANOS = MILLISECONDS.toNanos(25);
 
   /** The work that a change causes on three replicas, which report none. */
   private static final long CHANGE_NANOS = 15_000;
 
   /** The same for each of its bytes, which are also flushed and merged. */
   private static final long BYTE_NANOS = 150;
-
-  /** A read that has caused this much work is no traversal, and yields to those. */
-  private static final long LONG_READ_NANOS = 4 * LATE_NANOS;
 
   private final Loop loop;
   private final TeamLedger ledger;
@@ -160,7 +156,6 @@ public final class TransactionMeter implements Meter {
   public void beginStep() {
     stepSinceNanos = loop.nowNanos();
     cpuNanosBeforeStep = cpuNanos;
-    pacedCpuNanos = cpuNanos + LONG_READ_NANOS;
     stepExcused = false;
     queuedNanos = 0;
     if (admitted) {
@@ -286,20 +281,19 @@ public final class TransactionMeter implements Meter {
         settle(nowNanos);
       }
     }
-    if (onlyReads && cpuNanos > pacedCpuNanos) {
-      yieldToShortStatements();
+    long unpacedNanos =
+        cpuNanos - Math.max(pacedCpuNanos, cpuNanosBeforeStep + longReads.headStartNanos());
+    if (onlyReads && !holdsOthersUp && unpacedNanos > 0) {
+      yieldToShortStatements(unpacedNanos);
     }
   }
 
-  /** It has the second half of its timeout to itself, so that it still finishes. */
-  private void yieldToShortStatements() {
-    long nanos = cpuNanos - pacedCpuNanos;
+  private void yieldToShortStatements(long nanos) {
     pacedCpuNanos = cpuNanos;
-    yields = longReads.isActive(loop.epochMillis()) && !lifeline.isPastHalfOfTimeout();
-    stepExcused = stepExcused || yields;
-    long sleepNanos = yields ? longReads.spend(nanos, loop.epochMillis()) : 0;
-    if (sleepNanos > 0) {
-      withoutPlace(() -> lifeline.sleep(Stage.ADMISSION, sleepNanos));
+    yields = longReads.isActive(loop.epochMillis());
+    if (yields) {
+      stepExcused = true;
+      withoutPlace(() -> longReads.await(lifeline, account, nanos, cpuNanos - cpuNanosBeforeStep));
     }
   }
 

@@ -37,6 +37,9 @@ final class SimulatedLane {
   final List<Answer> answers = new ArrayList<>();
   final List<Refusal> refusals = new ArrayList<>();
 
+  /** Of the statements that start from now on, or 0 for none. */
+  long timeoutMillis;
+
   private final Watchdog watchdog = new Watchdog(loop);
   private final List<Admission> admissions;
   private int started;
@@ -117,10 +120,11 @@ final class SimulatedLane {
       Consumer<TransactionMeter> setUp,
       BiConsumer<TransactionMeter, Lifeline> work,
       Runnable ended) {
+    long timeout = timeoutMillis;
     Fiber.start(
         loop,
         () -> {
-          Lifeline lifeline = watchdog.watch(0, () -> {});
+          Lifeline lifeline = watchdog.watch(timeout, () -> {});
           TransactionMeter meter = admissions.get(onLoop).open(team, lifeline);
           setUp.accept(meter);
           try {
