@@ -64,6 +64,28 @@ final class TickGapTest {
     // It can bear little more than one period.
     process.imagineCrowd(MILLISECONDS.toNanos(8));
     askForASecond(session);
+
+    assertThat(millisBetweenCommits(session)).isEqualTo(gapMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 3", "50, 6", "100, 8"})
+  void commitsLeaveSoonerThanVersionsWhileTheLeaderHasRoom(int proxies, int gapMillis) {
+    for (int i = 1; i < proxies; i++) {
+      cluster.startProxy("other-" + i, () -> Long.MAX_VALUE);
+    }
+    cluster.simulation.setMaxTurnNanos(10_000);
+    ProxySession session = cluster.startProxy("busy", () -> Long.MAX_VALUE);
+    cluster.process("busy").imagineCrowd(MILLISECONDS.toNanos(100));
+    cluster.simulation.network().setUplink("busy", new Uplink(MILLISECONDS.toNanos(5), 0));
+    askForASecond(session);
+    askForASecond(session);
+
+    assertThat(millisBetweenCommits(session)).isEqualTo(gapMillis);
+  }
+
+  private long millisBetweenCommits(ProxySession session) {
+    SimProcess process = cluster.process("busy");
     List<CommitOutcome> outcomes = new ArrayList<>();
 
     for (int millis = 0; millis < 1000; millis++) {
@@ -74,7 +96,7 @@ final class TickGapTest {
     cluster.runMillis(30);
 
     assertThat(outcomes).hasSize(1000).hasOnlyElementsOfType(CommitOutcome.Committed.class);
-    assertThat(Math.round(1000.0 / Set.copyOf(outcomes).size())).isEqualTo(gapMillis);
+    return Math.round(1000.0 / Set.copyOf(outcomes).size());
   }
 
   private void askForASecond(ProxySession session) {

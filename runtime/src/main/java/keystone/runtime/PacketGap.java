@@ -41,9 +41,15 @@ public final class PacketGap {
    * @param sharedPackets how many of those carried several messages
    */
   public long after(long lastNanos, double packets, double sharedPackets) {
+    return after(lastNanos, packets, sharedPackets, Long.MAX_VALUE);
+  }
+
+  /** The same, for packets that are worth their cost at this gap, however long the round trip. */
+  public long after(long lastNanos, double packets, double sharedPackets, long mostNanos) {
     double forWakeUps = (double) pacer.periodNanos() * sharedPackets / Math.max(1, packets);
     double forPackets =
         Math.sqrt(usualTripNanos * Pacer.MAX_PERIOD_NANOS * sharedPackets / SHARED_PACKETS_AT_PAR);
-    return pacer.gapAfter(lastNanos, (long) Math.max(forWakeUps, forPackets));
+    return pacer.gapAfter(
+        lastNanos, (long) Math.max(forWakeUps, Math.min(forPackets, (double) mostNanos)));
   }
 }

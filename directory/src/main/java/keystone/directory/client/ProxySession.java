@@ -1,5 +1,6 @@
 package keystone.directory.client;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -61,6 +62,9 @@ public final class ProxySession {
   /** A tick takes two round trips and a sync. */
   private static final TickLane.Pace WORK =
       new TickLane.Pace(MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
+
+  /** A leader has room for a tick of work this often, from all proxies together. */
+  private static final long WORK_SPACING_NANOS = MICROSECONDS.toNanos(125);
 
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
@@ -310,12 +314,14 @@ public final class ProxySession {
 
   /**
    * An entry costs the members several times what a version does, so work leaves in every second
-   * period (journal/directory-cost.md). Several proxies would fill each other's gaps.
+   * period (journal/directory-cost.md). Several proxies would fill each other's gaps. Reads that
+   * start early hide most of a version's wait, and nothing hides a commit's, so theirs leaves
+   * sooner if the leader has room (journal/commit-time.md).
    */
   private long workAllowedAfter(long lastNanos) {
     return proxies == 1
         ? loop.pacer().periodAfter(loop.pacer().periodAfter(lastNanos))
-        : tickAllowedAfter(lastNanos);
+        : gap.after(lastNanos, 2 * proxies, 2 * proxies, proxies * WORK_SPACING_NANOS);
   }
 
   private void askVersion() {
