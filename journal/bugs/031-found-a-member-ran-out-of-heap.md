@@ -1,6 +1,7 @@
 # A directory member ran out of heap
 
-**This is open.** One way to grow without a bound is shown. That it filled the heap in that run is not.
+**The first queue below has since been bounded,** by the first option ([commit-time.md](../commit-time.md#ticks-first-and-bounded-queues)), and `StalledMemberTest` passes. The other four are as they were.
+That it filled the heap in that run was never shown. The rest of this entry is as it was written.
 
 **How it showed.** Once, with a heap of 1 GB, in a collapsed `bench directory` run of 1,000 starved nodes and 200 proxies ([leader-loop.md](../leader-loop.md)).
 There is no heap dump. A histogram of another run had 220 MB in byte arrays.
