@@ -27,9 +27,14 @@ import keystone.store.segment.SegmentWriter;
 import keystone.wire.directory.AdminCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition of 23 MB, which takes nearly a minute to reach a disk cache (P8c). */
 final class LargeMoveTest {
+  /** By then the primary has all of it on disk. */
+  private static final int FILL_MILLIS = 120_000;
+
   private final SimCluster cluster = new SimCluster(3, 4, 1);
   private final List<DiskCache> caches = new ArrayList<>();
 
@@ -44,10 +49,11 @@ final class LargeMoveTest {
     cluster.runFor(10_000);
   }
 
-  @Test
-  void aMoveDoesNotWaitForOldEdgesWhichFollowIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, FILL_MILLIS})
+  void aMoveDoesNotWaitForOldEdgesWhichFollowIt(int millisSinceLoad) {
     SegmentRef old = load(Age.OLD);
-    cluster.runFor(120_000);
+    cluster.runFor(millisSinceLoad);
     Machine spare = moveThePrimary();
 
     cluster.runFor(10_000);
@@ -62,7 +68,7 @@ final class LargeMoveTest {
   @Test
   void aMoveWaitsForEdgesThatAnyQueryMayNeed() {
     load(Age.ANY);
-    cluster.runFor(120_000);
+    cluster.runFor(FILL_MILLIS);
     Machine spare = moveThePrimary();
 
     cluster.runFor(20_000);
@@ -80,10 +86,11 @@ final class LargeMoveTest {
     assertThat(cluster.primaryOf(0)).isSameAs(spare);
   }
 
-  @Test
-  void aPrimaryThatRestartsWithAnEmptyCacheLeadsAgainWithinSeconds() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, FILL_MILLIS})
+  void aPrimaryThatRestartsWithAnEmptyCacheLeadsAgainWithinSeconds(int millisSinceLoad) {
     load(Age.OLD);
-    cluster.runFor(120_000);
+    cluster.runFor(millisSinceLoad);
     Machine first = cluster.primaryOf(0);
     first.process.kill();
     cluster.runFor(2_000);

@@ -160,25 +160,30 @@ final class Ledger {
       Function<NodeInfo, Address> address,
       VertexColumn vertices,
       Map<TransactionId, Long> verdicts) {
+    return client.read(
+        address.apply(at.image().node(copy.node())), degreesOf(at, copy, vertices, verdicts));
+  }
+
+  /** Makes the read for a request id. */
+  static Function<Long, Read> degreesOf(
+      ReadVersion at, CopyId copy, VertexColumn vertices, Map<TransactionId, Long> verdicts) {
     int[] serials = new int[vertices.size()];
     Arrays.fill(serials, copy.serial());
-    return client.read(
-        address.apply(at.image().node(copy.node())),
-        id ->
-            new Read(
-                id,
-                at.version(),
-                0,
-                10_000,
-                false,
-                DEGREE,
-                ReadInput.of(vertices),
-                new int[0],
-                at.image().process(copy),
-                serials,
-                verdicts,
-                List.of(),
-                ReadCursor.START));
+    return id ->
+        new Read(
+            id,
+            at.version(),
+            0,
+            10_000,
+            false,
+            DEGREE,
+            ReadInput.of(vertices),
+            new int[0],
+            at.image().process(copy),
+            serials,
+            verdicts,
+            List.of(),
+            ReadCursor.START);
   }
 
   private CompletableFuture<Boolean> ask(

@@ -32,6 +32,7 @@ import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.Relayed;
 import keystone.wire.storage.StorageTags;
 
 /** The least of a proxy: each step of a write or read by itself, resent until it is answered. */
@@ -165,6 +166,12 @@ final class TestClient {
   CompletableFuture<ReadReply> read(Address address, Function<Long, Read> request) {
     Read read = request.apply(++requests);
     return call(read.requestId(), () -> read, () -> address, _ -> true);
+  }
+
+  /** The same by way of another node, as a proxy of level 2 may send it. */
+  CompletableFuture<ReadReply> readThrough(Address relay, int node, Function<Long, Read> request) {
+    Read read = request.apply(++requests);
+    return call(read.requestId(), () -> new Relayed(node, read), () -> relay, _ -> true);
   }
 
   /** Sends the outcome, and then tells the directory that the transaction has finished. */

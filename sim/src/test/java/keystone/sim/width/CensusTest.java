@@ -46,6 +46,7 @@ final class CensusTest {
     assertThat(result.traversals().failures() + result.writes().failures()).isZero();
     assertThat(result.writes().p99Millis()).as("well before a timed resend").isLessThan(100);
     assertThat(result.traversals().p99Millis()).isLessThan(50);
+    assertThat(count(result, "reads: hedged")).isLessThan(0.005 * count(result, "reads"));
   }
 
   private static double count(Census.Result result, String name) {
