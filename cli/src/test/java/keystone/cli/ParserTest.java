@@ -17,6 +17,14 @@ final class ParserTest {
   }
 
   @Test
+  void aProxyStillTakesTheRelaysFlagOfAnEarlierRelease() {
+    String[] words = {"proxy", "--directory=localhost:7000", "--relays=never"};
+
+    assertThat(new Main().parserFor(List.of(words)).parseArgs(words).subcommand().unmatched())
+        .isEmpty();
+  }
+
+  @Test
   void helpAndSuggestionsKnowEveryCommand() {
     assertThat(List.<List<String>>of(List.of(), List.of("--help"), List.of("prox")))
         .allSatisfy(words ->

@@ -18,6 +18,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.netty.Security;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -122,6 +123,10 @@ public final class ProxyCommand implements Callable<Integer> {
           "A site whose pages may use Bolt over WebSocket and the Query API, such as https://tools.example.com.")
   private List<String> allowedOrigins = List.of();
 
+  // Release 0.3 had it, and an upgrade restarts a proxy with the flags that it has.
+  @Option(names = "--relays", hidden = true)
+  private @Nullable String relays;
+
   @Mixin private MonitorOptions monitor;
 
   @Override
@@ -134,6 +139,10 @@ public final class ProxyCommand implements Callable<Integer> {
     }
     if (silence.toSeconds() < 1 || silence.toHours() > 24) {
       throw new BadFlags(name + ": --silence-timeout must be from 1s to 24h");
+    }
+    if (relays != null) {
+      LoggerFactory.getLogger(ProxyCommand.class)
+          .warn("--relays no longer has any effect, so remove it");
     }
     ProxySettings settings =
         new ProxySettings(
