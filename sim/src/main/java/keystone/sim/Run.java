@@ -3,6 +3,7 @@ package keystone.sim;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.node.replica.HistorySettings;
@@ -325,6 +325,7 @@ public final class Run {
     repeat(proxy, 20, new Closures(client)::closeAnyLabel);
     repeat(proxy, 40, new Closures(client)::changeAKey);
     repeat(proxy, 20, new Parcels(client)::sendOne);
+    repeat(proxy, 12, () -> together(proxy, client.drawRush()));
     if (feed != null) {
       startFeedClients(proxy, feed);
     }
@@ -335,20 +336,20 @@ public final class Run {
     repeat(proxy, 20, () -> follower.turn(client, client.random().nextInt(12) > 0));
     repeat(proxy, 4, () -> follower.read(client, 1L << client.random().nextInt(10)));
     // Writes that start together tend to commit in one version.
-    repeat(
-        proxy,
-        4,
-        () ->
-            Stream.generate(() ->
-                    Fiber.submit(
-                        proxy.process,
-                        () -> {
-                          follower.write(client);
-                          return true;
-                        }))
-                .limit(3)
-                .toList()
-                .forEach(Fiber::await));
+    repeat(proxy, 4, () -> together(proxy, Collections.nCopies(3, () -> follower.write(client))));
+  }
+
+  private static void together(Proxy proxy, List<Runnable> steps) {
+    steps.stream()
+        .map(step ->
+            Fiber.submit(
+                proxy.process,
+                () -> {
+                  step.run();
+                  return true;
+                }))
+        .toList()
+        .forEach(Fiber::await);
   }
 
   private void repeat(Proxy proxy, int thinkFactor, Runnable step) {

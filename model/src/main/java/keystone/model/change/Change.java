@@ -1,7 +1,9 @@
 package keystone.model.change;
 
+import java.util.List;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
+import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +107,25 @@ public sealed interface Change {
    *
    * @param vertex that of the change which follows it
    * @param origin what the proxy says of the transaction, which storage nodes only pass on
+   * @param statement null unless the transaction is a group's. Each of its statements then has a
+   *     capture, which the edges that it adds follow (D20)
    */
-  record Capture(VertexId vertex, byte[] origin) implements Change {}
+  record Capture(VertexId vertex, byte[] origin, @Nullable Statement statement) implements Change {
+    public Capture(VertexId vertex, byte[] origin) {
+      this(vertex, origin, null);
+    }
+
+    /**
+     * One of a group's statements.
+     *
+     * @param number its place in the order in which they ran, from 0
+     * @param rows its own changes of the partition's rows, of which only the sum is stored
+     */
+    public record Statement(int number, List<Change> rows) {
+      /** What the feed calls it. The proxy has set these ids aside. */
+      public TransactionId idIn(TransactionId group) {
+        return new TransactionId(group.session(), group.sequence() + number);
+      }
+    }
+  }
 }

@@ -26,6 +26,7 @@ public final class ChangeCodec {
   private static final int ATTACH_SEGMENT = 8;
   private static final int CAPTURE = 9;
   private static final int SHARE_PAIR = 10;
+  private static final int CAPTURE_STATEMENT = 11;
 
   /** Decoded changes take ten times their bytes, so more than this are left encoded. */
   private static final int MAX_DECODED_BYTES = 1 << 20;
@@ -60,7 +61,8 @@ public final class ChangeCodec {
       return false;
     }
     VertexId _ = VertexId.read(in);
-    return in.readByte() == CAPTURE;
+    int kind = in.readByte();
+    return kind == CAPTURE || kind == CAPTURE_STATEMENT;
   }
 
   /** Reads what comes before the first change, and returns how many there are. */
@@ -101,8 +103,13 @@ public final class ChangeCodec {
         out.writeBytes(attach.segment());
       }
       case Change.Capture capture -> {
-        out.writeByte(CAPTURE);
+        Change.Capture.Statement statement = capture.statement();
+        out.writeByte(statement == null ? CAPTURE : CAPTURE_STATEMENT);
         out.writeBytes(capture.origin());
+        if (statement != null) {
+          out.writeVarInt(statement.number());
+          writeAll(out, statement.rows());
+        }
       }
     }
   }
@@ -121,6 +128,11 @@ public final class ChangeCodec {
       case HOLD_NAME -> new Change.HoldName(vertex);
       case ATTACH_SEGMENT -> new Change.AttachSegment(vertex, in.readBytes());
       case CAPTURE -> new Change.Capture(vertex, in.readBytes());
+      case CAPTURE_STATEMENT ->
+          new Change.Capture(
+              vertex,
+              in.readBytes(),
+              new Change.Capture.Statement(in.readVarInt(), in.readList(ChangeCodec::read)));
       default -> throw new FormatException("unknown kind of change: " + kind);
     };
   }

@@ -30,6 +30,7 @@ final class KeyMending {
   private final long nowMillis;
   private final Set<Change> unflushed = new LinkedHashSet<>();
   private @Nullable Share share;
+  private boolean wasWitness;
 
   /** The last that had a witness, with the lost partitions that have been given one for it. */
   private record Share(TransactionId id, Set<VertexId> records, BitSet witnesses) {}
@@ -56,8 +57,11 @@ final class KeyMending {
   void follow(ChangeFile.Part part) {
     for (Change change : part.changes()) {
       VertexId record = UsedKeys.witnessedBy(change);
+      boolean followsWitness = wasWitness;
+      wasWitness = record != null;
       if (record != null) {
-        if (share == null || !share.id.equals(part.id())) {
+        // In a group's share, each statement's witnesses come before its edges (W40).
+        if (share == null || !share.id.equals(part.id()) || !followsWitness) {
           share = new Share(part.id(), new LinkedHashSet<>(), new BitSet());
         }
         share.records.add(record);

@@ -16,6 +16,7 @@ import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
+import keystone.model.change.RowChanges;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.Comparison;
@@ -103,8 +104,7 @@ final class PartitionCapture {
     earlierCommits.add(transaction);
     transaction
         .rows()
-        .forEach((vertex, change) ->
-            earlierInVersion.merge(vertex, change, TransactionChanges::combine));
+        .forEach((vertex, change) -> earlierInVersion.merge(vertex, change, RowChanges::combine));
   }
 
   private void captureVertices(RelabelledVertex.Commit commit) {
@@ -118,7 +118,7 @@ final class PartitionCapture {
         PartitionCapture::wholeRow,
         (position, before) -> {
           VertexId vertex = vertices.get(position);
-          PropertyMap after = TransactionChanges.apply(transaction.rows().get(vertex), before);
+          PropertyMap after = RowChanges.apply(transaction.rows().get(vertex), before);
           long order = commit.schema().orderOf(transaction.version(), data.id(), position);
           if (before != null && after != null && commit.relabels(vertex)) {
             RelabelledVertex relabelled =
@@ -196,8 +196,7 @@ final class PartitionCapture {
         (rows, row) -> told.among(at -> rows.property(at).get(row)),
         (position, before) -> {
           Change.EdgeChange half = halves.get(position);
-          PropertyMap after =
-              TransactionChanges.apply(transaction.rows().get(half.vertex()), before);
+          PropertyMap after = RowChanges.apply(transaction.rows().get(half.vertex()), before);
           FeedRecord.End end = told.across(before, after);
           if (!end.equals(FeedRecord.End.BARE)) {
             addEdgePart(
@@ -259,7 +258,7 @@ final class PartitionCapture {
           (rows, row) -> rows.input(row),
           rowOf,
           (position, row) ->
-              use.accept(first + position, TransactionChanges.apply(earlier.get(position), row)));
+              use.accept(first + position, RowChanges.apply(earlier.get(position), row)));
       reads.runSequels();
     }
   }

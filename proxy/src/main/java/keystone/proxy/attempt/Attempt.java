@@ -208,6 +208,14 @@ public final class Attempt implements Graph {
     }
   }
 
+  /**
+   * Makes it one of a group's, whose writes are never blind (W40). Call it before the first read.
+   */
+  public void readOnlyFrom(SharedRows.Reads rows) {
+    source = rows;
+    writes.noteCatalogRead();
+  }
+
   @Override
   public boolean mayMove() {
     return source instanceof MovableReads movable
@@ -521,6 +529,9 @@ public final class Attempt implements Graph {
 
   /** Comes before anything that an abort cannot undo, which needs rights that are confirmed. */
   public void requireUpToDate() {
+    if (source instanceof SharedRows.Reads) {
+      throw SharedRows.doesNotFit();
+    }
     if (speculation != null) {
       speculation.validate();
     }

@@ -10,7 +10,7 @@ import keystone.query.graph.WriteSet;
  * Where an attempt's reads go. The kinds differ in what they remember for a later check, and an
  * attempt has exactly one.
  */
-sealed interface ReadSource permits AttemptReads, PresumedReads, MovableReads {
+sealed interface ReadSource permits AttemptReads, PresumedReads, MovableReads, SharedRows.Reads {
   /** Starts a read with these changes laid over the snapshot. */
   Read open(ReadSpec planned, ReadInput input, WriteSet overlay, Guess guess);
 }

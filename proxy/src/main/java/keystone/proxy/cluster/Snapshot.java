@@ -2,6 +2,8 @@ package keystone.proxy.cluster;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import keystone.directory.client.ReadVersion;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
@@ -16,6 +18,7 @@ public final class Snapshot {
   private final long catalogEdition;
   private final long schemaEdition;
   private final AtomicLong sequences;
+  private final LongSupplier nextSequence;
   private int holders;
   private volatile boolean released;
   private volatile boolean lasting;
@@ -27,6 +30,16 @@ public final class Snapshot {
   /** The sequences number the transactions of the version's session. */
   public Snapshot(
       ReadVersion version, long catalogEdition, long schemaEdition, AtomicLong sequences) {
+    this(version, catalogEdition, schemaEdition, sequences, sequences::getAndIncrement);
+  }
+
+  private Snapshot(
+      ReadVersion version,
+      long catalogEdition,
+      long schemaEdition,
+      AtomicLong sequences,
+      LongSupplier nextSequence) {
+    this.nextSequence = nextSequence;
     this.schemaEdition = schemaEdition;
     this.catalogEdition = catalogEdition;
     this.version = version;
@@ -72,7 +85,28 @@ public final class Snapshot {
 
   /** Takes an id, which must in the end be reported as finished. */
   public TransactionId newTransactionId() {
-    return new TransactionId(version.session(), sequences.getAndIncrement());
+    return new TransactionId(version.session(), nextSequence.getAsLong());
+  }
+
+  /**
+   * The same version, for a commit whose id must be followed by so many that no transaction has
+   * (D20). It needs no release, and does not keep the version readable.
+   *
+   * @param finish reports such an id as finished
+   */
+  public Snapshot withSpareIds(int count, Consumer<TransactionId> finish) {
+    return new Snapshot(
+        version,
+        catalogEdition,
+        schemaEdition,
+        sequences,
+        () -> {
+          long first = sequences.getAndAdd(1L + count);
+          for (int spare = 1; spare <= count; spare++) {
+            finish.accept(new TransactionId(version.session(), first + spare));
+          }
+          return first;
+        });
   }
 
   /** Each transaction that was given this snapshot calls this once. */

@@ -147,7 +147,7 @@ public final class Contention {
   }
 
   /** The likeliest cause of a conflict among one partition's changes. */
-  static long suspect(List<Change> changes) {
+  public static long suspect(List<Change> changes) {
     long suspect = Conflict.NO_ELEMENT;
     for (Change change : changes) {
       if (change instanceof Change.DeleteVertex) {
@@ -198,7 +198,7 @@ public final class Contention {
   }
 
   /** A vertex's existence, which new edges guard, is an element apart from its properties. */
-  private static long element(Change change) {
+  public static long element(Change change) {
     long vertex = change.vertex().hash();
     return switch (change) {
       case Change.AddEdge _, Change.DeleteVertex _ -> ~vertex;

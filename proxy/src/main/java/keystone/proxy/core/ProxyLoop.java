@@ -16,6 +16,8 @@ import keystone.proxy.attempt.GraphServices;
 import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.IdLeases;
+import keystone.proxy.combine.Combiner;
+import keystone.proxy.combine.GroupServices;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.feed.ArchiveLinks;
 import keystone.proxy.feed.CheckpointLevels;
@@ -104,6 +106,8 @@ public final class ProxyLoop implements Database {
             management,
             committer,
             process.contention(),
+            new Combiner(
+                new GroupServices(graph, committer, process.contention(), watchdog, admission)),
             watchdog,
             admission,
             new RightsNews(loop, directory, process.teams()),

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import keystone.model.ErrorCode;
@@ -12,16 +13,19 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.change.Change;
+import keystone.model.change.RowChanges;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Caller;
 import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.retry.Conflict;
 import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.WriteSet;
 import keystone.runtime.Loop;
 
 /**
@@ -112,6 +116,28 @@ public final class LockEscalation {
     pending.prepare(attempt, changes);
   }
 
+  /** Prepares a group's shares, none of whose changes {@link #isHeldBack}. */
+  public void prepareGroup(Snapshot snapshot, SortedMap<Integer, List<Change>> shares) {
+    lastPrepared =
+        shares.values().stream().flatMap(List::stream).filter(RowChanges::isOne).toList();
+    pending.prepare(snapshot, shares, List.of());
+  }
+
+  /** Whether a fence, or another's lock, keeps out changes that were planned under this catalog. */
+  public boolean isHeldBack(Catalog planned, WriteSet writes, List<Change> changes) {
+    return fencesFor(writes, changes).obstacleIn(planned, directory.latestCatalog()) != null;
+  }
+
+  /** The changes that the current statement or commit last tried to prepare. */
+  public List<Change> lastPrepared() {
+    return lastPrepared;
+  }
+
+  /** Whether it has a turn or a lock. */
+  public boolean holdsOthersUp() {
+    return turn.isHeld() || holdsLock();
+  }
+
   /**
    * Takes the next step up, after a lost conflict. Call it before the replay asks for a snapshot.
    */
@@ -180,14 +206,17 @@ public final class LockEscalation {
 
   private void passOthersLocks(Attempt attempt, List<Change> changes) {
     Catalog planned = attempt.snapshot().catalog();
-    Fences fences = new Fences(attempt.writes(), changes, vertices.ticket(), rows.ticket(), false);
-    if (fences.obstacleIn(planned, directory.latestCatalog()) != null) {
+    if (isHeldBack(planned, attempt.writes(), changes)) {
       attempt.requireUpToDate();
       releaseBeforeWaiting();
       attempt.releaseSnapshot();
-      fences.pass(planned, loop, directory, lifeline);
+      fencesFor(attempt.writes(), changes).pass(planned, loop, directory, lifeline);
       throw new StaleSnapshot(ErrorCode.CONFLICT, "What the transaction writes was reserved");
     }
+  }
+
+  private Fences fencesFor(WriteSet writes, List<Change> changes) {
+    return new Fences(writes, changes, vertices.ticket(), rows.ticket(), false);
   }
 
   private void releaseBeforeWaiting() {
@@ -232,7 +261,8 @@ public final class LockEscalation {
     return vertices.isHeld() || rows.areHeld();
   }
 
-  private void queueAt(long element) {
+  /** Waits for the turn at an element, in place of any other. */
+  public void queueAt(long element) {
     if (element == Conflict.NO_ELEMENT) {
       turn.release();
     } else {
@@ -243,6 +273,6 @@ public final class LockEscalation {
 
   /** It must not sleep for its team's quota while other teams may be waiting for it. */
   private void tellMeter() {
-    meter.setHoldsOthersUp(turn.isHeld() || holdsLock());
+    meter.setHoldsOthersUp(holdsOthersUp());
   }
 }

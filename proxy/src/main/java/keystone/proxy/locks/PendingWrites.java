@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
+import java.util.SortedMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
+import keystone.model.change.ReadSetEntry;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.cluster.DirectoryAccess;
@@ -78,12 +80,14 @@ public final class PendingWrites {
 
   /** They take the place of any earlier ones, with no gap for a rival. */
   void prepare(Attempt attempt, List<Change> changes) {
-    Snapshot snapshot = attempt.snapshot();
-    var shares = attempt.finalChanges().sharesOf(changes);
-    schemaEdition = directory.schemaEdition();
-    commit = committer.prepare(snapshot, shares, attempt.readSet(), take(), lifeline);
+    prepare(attempt.snapshot(), attempt.finalChanges().sharesOf(changes), attempt.readSet());
     preparedChanges += changes.size();
+  }
 
+  void prepare(
+      Snapshot snapshot, SortedMap<Integer, List<Change>> shares, List<ReadSetEntry> readSet) {
+    schemaEdition = directory.schemaEdition();
+    commit = committer.prepare(snapshot, shares, readSet, take(), lifeline);
     whole = true;
   }
 

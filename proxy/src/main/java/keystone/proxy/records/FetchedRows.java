@@ -28,7 +28,7 @@ public final class FetchedRows {
     return fetch(version, vertices, new Projection(false, false, properties, false, false));
   }
 
-  static Map<VertexId, PropertyMap> whole(
+  public static Map<VertexId, PropertyMap> whole(
       EntryTable.Reader version, Collection<VertexId> vertices) {
     return fetch(version, vertices, new Projection(false, false, new int[0], true, false));
   }

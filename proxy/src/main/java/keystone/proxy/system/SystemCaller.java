@@ -9,8 +9,9 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Management;
 
 /** The system's own transactions, which have every right and run no statements. */
-record SystemCaller(Lifeline lifeline, Author author, Clearance clearance) implements Caller {
-  SystemCaller(Lifeline lifeline, Author author) {
+public record SystemCaller(Lifeline lifeline, Author author, Clearance clearance)
+    implements Caller {
+  public SystemCaller(Lifeline lifeline, Author author) {
     this(lifeline, author, new Clearance());
   }
 

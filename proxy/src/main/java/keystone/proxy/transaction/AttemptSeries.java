@@ -3,6 +3,7 @@ package keystone.proxy.transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -20,9 +21,11 @@ import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.AttemptMode;
 import keystone.proxy.attempt.GraphServices;
 import keystone.proxy.attempt.Inputs;
+import keystone.proxy.attempt.SharedRows;
 import keystone.proxy.attempt.SpeculativeWrite;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.combine.Combiner;
 import keystone.proxy.feed.Author;
 import keystone.proxy.locks.LockEscalation;
 import keystone.proxy.locks.PendingWrites;
@@ -150,6 +153,13 @@ final class AttemptSeries {
 
   /** Does one statement or commit, on the current attempt or on as many new ones as it takes. */
   <T> T untilItHolds(Supplier<T> work) {
+    return untilItHolds(work, _ -> false);
+  }
+
+  /**
+   * Takes the test of whether the work, having lost a conflict, does its own waiting for a turn.
+   */
+  <T> T untilItHolds(Supplier<T> work, Predicate<Conflict> combines) {
     meter.beginStep();
     RetryPolicy retries = null;
     IdempotencyKey.Unfinished awaited = null;
@@ -162,7 +172,7 @@ final class AttemptSeries {
         } catch (RetryReason reason) {
           long ranNanos = graph.loop().nowNanos() - begunNanos;
           retries = retries == null ? new RetryPolicy(graph.loop()) : retries;
-          awaitRetry(retries, reason, ranNanos);
+          awaitRetry(retries, reason, ranNanos, combines);
         } catch (IdempotencyKey.Unfinished unfinished) {
           awaited = unfinished;
           retries = null;
@@ -232,6 +242,22 @@ final class AttemptSeries {
     return catchUp(latest());
   }
 
+  /** Begins an attempt at a group's version, in place of any other (W40). */
+  Attempt beginInGroup(Snapshot snapshot, SharedRows.Reads rows) {
+    lifeline.check();
+    releaseAttempt();
+    client.clearance().forgetNeeds();
+    snapshot.hold();
+    Attempt fresh = newAttempt(snapshot, null);
+    fresh.readOnlyFrom(rows);
+    phase = new Phase.Running(fresh);
+    return catchUp(fresh);
+  }
+
+  Combiner combiner() {
+    return services.combiner();
+  }
+
   boolean readsCheckpoint() {
     return checkpoint != null;
   }
@@ -275,6 +301,16 @@ final class AttemptSeries {
   /** Returns false if there are none. */
   boolean prepareWrites(Attempt current) {
     meter.stop();
+    List<Change> changes = finalChanges(current);
+    if (changes.isEmpty()) {
+      return false;
+    }
+    held().overtaking().prepare(current, changes, history.isReplayable());
+    return true;
+  }
+
+  /** With the record of its key, if it uses that up. */
+  List<Change> finalChanges(Attempt current) {
     if (idempotencyKey != null) {
       idempotencyKey.unmark(current);
     }
@@ -282,12 +318,7 @@ final class AttemptSeries {
         idempotencyKey != null
             && (!current.writes().cancelsOut()
                 || (usesKeyForCommand() && !preparesKeyLast(current)));
-    List<Change> changes = current.finalChanges().all(usesKey ? idempotencyKey : null);
-    if (changes.isEmpty()) {
-      return false;
-    }
-    held().overtaking().prepare(current, changes, history.isReplayable());
-    return true;
+    return current.finalChanges().all(usesKey ? idempotencyKey : null);
   }
 
   /** A prepare would not outlast a constraint's build, or its fence (W9). */
@@ -341,7 +372,8 @@ final class AttemptSeries {
   }
 
   /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
-  private void awaitRetry(RetryPolicy retries, RetryReason reason, long ranNanos) {
+  private void awaitRetry(
+      RetryPolicy retries, RetryReason reason, long ranNanos, Predicate<Conflict> combines) {
     dropAttempt();
     boolean mayRetry =
         history.isReplayable()
@@ -351,7 +383,9 @@ final class AttemptSeries {
       case Retry.After(long nanos) -> pause(nanos);
       case Retry.Behind(Conflict conflict, long nanos) -> {
         pause(nanos);
-        locks().escalate(conflict, ranNanos);
+        if (!combines.test(conflict)) {
+          locks().escalate(conflict, ranNanos);
+        }
       }
       case Retry.GiveUp() -> {
         release();

@@ -13,6 +13,7 @@ import keystone.proxy.retry.RetryPolicy;
  * From                 To             When
  * Idle, Retrying       Asking         a statement or a commit needs a version
  * Idle, Retrying       Running        it has opened its checkpoint
+ * Retrying, Running    Running        its group runs it, or runs it again (W40)
  * Asking               Running        the version has come
  * Asking               ReadingEarly   the first statement reads without waiting for it (T7)
  * Asking               WritingEarly   the first statement writes without waiting for it (W11)

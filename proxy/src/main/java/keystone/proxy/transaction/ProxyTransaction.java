@@ -266,10 +266,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     ResultBuffer rows = new ResultBuffer(sink, hold, history, !autoCommit);
     Summary summary;
     try {
-      summary =
-          attempts.untilItHolds(
-              new StatementRun(
-                  attempts, forecast, statement, parameters, startMillis, rows, commit));
+      StatementRun run =
+          new StatementRun(attempts, forecast, statement, parameters, startMillis, rows, commit);
+      summary = attempts.untilItHolds(run, writes ? run::tryToCombine : _ -> false);
     } catch (NoMoreRowsWanted e) {
       if (statement.kind() != Kind.READ) {
         throw e;

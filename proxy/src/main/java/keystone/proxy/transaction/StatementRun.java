@@ -6,6 +6,7 @@ import keystone.model.KeystoneException;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.SpeculativeWrite;
 import keystone.proxy.read.Speculation;
+import keystone.proxy.retry.Conflict;
 import keystone.query.PreparedStatement;
 import keystone.query.PreparedStatement.Kind;
 import keystone.query.result.Summary;
@@ -24,6 +25,9 @@ final class StatementRun implements Supplier<Summary> {
 
   /** Only the first try does. */
   private boolean speculates;
+
+  /** Null until it has lost a conflict. */
+  private @Nullable CombinedRun combined;
 
   /** Takes the commit that is part of each try, for an auto-commit statement that writes. */
   StatementRun(
@@ -58,6 +62,9 @@ final class StatementRun implements Supplier<Summary> {
     if (commit == null) {
       return run();
     }
+    if (combined != null && combined.isDue()) {
+      return combined.runAndCommit();
+    }
     try {
       Summary summary = run();
       commit.publish();
@@ -65,6 +72,15 @@ final class StatementRun implements Supplier<Summary> {
     } catch (KeystoneException e) {
       throw commit.deletes().blame(e);
     }
+  }
+
+  /** Whether its next try, after this loss, shares a commit with the others that wait (W40). */
+  boolean tryToCombine(Conflict conflict) {
+    if (commit == null || statement.isCommand()) {
+      return false;
+    }
+    combined = combined == null ? new CombinedRun(attempts, this::runOn) : combined;
+    return combined.tryToJoin(conflict);
   }
 
   private Summary run() {

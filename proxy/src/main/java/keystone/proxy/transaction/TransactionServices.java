@@ -4,6 +4,7 @@ import keystone.proxy.access.RightsNews;
 import keystone.proxy.admission.Admission;
 import keystone.proxy.attempt.GraphServices;
 import keystone.proxy.cluster.CheckpointSnapshots;
+import keystone.proxy.combine.Combiner;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.management.ManagementServices;
@@ -20,6 +21,7 @@ public record TransactionServices(
     ManagementServices management,
     Committer committer,
     Contention contention,
+    Combiner combiner,
     Watchdog watchdog,
     Admission admission,
     RightsNews rights,

@@ -1,11 +1,11 @@
 package keystone.sim.check;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
@@ -20,8 +20,8 @@ import keystone.wire.storage.Prepare;
  * prepare that carries the operation's number, and its fate from the directory's log.
  */
 public final class CommitOrder {
-  private final Map<TransactionId, Long> undecided = new TreeMap<>();
-  private final Map<TransactionId, Commit> commits = new TreeMap<>();
+  private final Map<TransactionId, Map<Long, Double>> undecided = new TreeMap<>();
+  private final Map<TransactionId, List<Commit>> commits = new TreeMap<>();
 
   /** An operation's place in the order. */
   public record Commit(long version, TransactionId id, long operation) {}
@@ -33,10 +33,22 @@ public final class CommitOrder {
             && put.vertex().label() < Catalog.FIRST_INTERNAL_LABEL
             && put.vertex().text() == null
             && put.vertex().key() >= Write.FIRST_NUMBER) {
-          undecided.put(prepare.id(), put.vertex().key());
+          undecided
+              .computeIfAbsent(prepare.id(), _ -> new TreeMap<>())
+              .put(put.vertex().key(), runOf(put.properties()));
         }
       }
     }
+  }
+
+  /** The row's only float, which orders the operations of a group (W40). */
+  private static double runOf(PropertyMap row) {
+    for (int at = 0; at < row.size(); at++) {
+      if (row.valueAt(at) instanceof Double run) {
+        return run;
+      }
+    }
+    return 0;
   }
 
   /**
@@ -44,17 +56,21 @@ public final class CommitOrder {
    * committed".
    */
   void onEntry(ToLongFunction<TransactionId> commitVersion) {
-    List<Commit> found = new ArrayList<>();
-    undecided.forEach((id, operation) -> {
-      long version = commitVersion.applyAsLong(id);
-      if (version > 0) {
-        found.add(new Commit(version, id, operation));
-      }
-    });
-    for (Commit commit : found) {
-      undecided.remove(commit.id);
-      commits.put(commit.id, commit);
-    }
+    undecided
+        .entrySet()
+        .removeIf(transaction -> {
+          TransactionId id = transaction.getKey();
+          long version = commitVersion.applyAsLong(id);
+          if (version > 0) {
+            commits.put(
+                id,
+                transaction.getValue().entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue())
+                    .map(run -> new Commit(version, id, run.getKey()))
+                    .toList());
+          }
+          return version > 0;
+        });
   }
 
   /** An expiry takes effect where its cutoff, which gives away its number, enters the catalog. */
@@ -64,15 +80,16 @@ public final class CommitOrder {
           && !after.types().name(expiry.type()).equals(Parcels.EXPIRING)) {
         long operation = expiry.integersBefore() + Write.KEPT_OPERATIONS;
         TransactionId id = new TransactionId(0, operation);
-        commits.put(id, new Commit(after.version(), id, operation));
+        commits.put(id, List.of(new Commit(after.version(), id, operation)));
       }
     }
   }
 
   /** By version and then id, which is the order in which shared writes apply. */
   public List<Commit> commits() {
-    List<Commit> sorted = new ArrayList<>(commits.values());
-    sorted.sort(Comparator.comparingLong(Commit::version));
-    return sorted;
+    return commits.values().stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(Commit::version))
+        .toList();
   }
 }

@@ -72,7 +72,10 @@ public final class HistoryCheck {
     }
   }
 
-  /** Looks at the graph as it is from one version until just before another. */
+  /**
+   * Looks at the graph as it is from one version until just before another. If the two are equal,
+   * it is as only the next statement of that version's group saw it.
+   */
   private interface Stretch {
     void visit(Graph graph, long from, long until);
   }
@@ -84,7 +87,13 @@ public final class HistoryCheck {
     while (!future.isEmpty()) {
       long until = future.getFirst().version();
       each.visit(graph, from, until);
-      advance(graph, future, until, history);
+      while (!future.isEmpty() && future.getFirst().version() == until) {
+        Commit commit = future.removeFirst();
+        Objects.requireNonNull(history.writes().get(commit.operation())).applyTo(graph);
+        if (!future.isEmpty() && future.getFirst().id().equals(commit.id())) {
+          each.visit(graph, until, until);
+        }
+      }
       from = until;
     }
     each.visit(graph, from, Long.MAX_VALUE);
@@ -118,6 +127,12 @@ public final class HistoryCheck {
             history.writes().get(commit.operation())
                 + " committed, but its client was told "
                 + told);
+      }
+    }
+    for (long operation : history.foundApplied()) {
+      if (!versions.containsKey(operation)) {
+        throw new AssertionError(
+            history.writes().get(operation) + " was said to have been applied");
       }
     }
     history

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -12,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
+import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
@@ -52,7 +55,30 @@ final class SoundFeed {
     parts.stream()
         .collect(groupingBy(ChangeFile.Part::id, LinkedHashMap::new, Collectors.toList()))
         .values()
-        .forEach(this::apply);
+        .forEach(transaction -> byStatement(transaction).forEach(this::apply));
+  }
+
+  /** The statements of a group count as transactions (D20). Any other transaction stays whole. */
+  private static Collection<List<ChangeFile.Part>> byStatement(List<ChangeFile.Part> parts) {
+    Map<TransactionId, List<ChangeFile.Part>> statements = new TreeMap<>();
+    Map<Integer, List<Change>> open = new HashMap<>();
+    for (ChangeFile.Part part : parts) {
+      for (Change change : part.changes()) {
+        if (change instanceof Change.Capture capture && capture.statement() != null) {
+          TransactionId id =
+              new TransactionId(
+                  part.id().session(), part.id().sequence() + capture.statement().number());
+          List<Change> own = new ArrayList<>(capture.statement().rows());
+          open.put(part.partition(), own);
+          statements
+              .computeIfAbsent(id, _ -> new ArrayList<>())
+              .add(new ChangeFile.Part(part.partition(), part.version(), id, own));
+        } else if (change instanceof Change.EdgeChange && open.containsKey(part.partition())) {
+          open.get(part.partition()).add(change);
+        }
+      }
+    }
+    return statements.isEmpty() ? List.of(parts) : statements.values();
   }
 
   void check(FeedFollower.Stretch stretch) {

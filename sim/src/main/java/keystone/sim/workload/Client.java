@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.CommonValue;
 import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Transaction;
@@ -51,6 +53,26 @@ public record Client(Database database, History history, RandomGenerator random)
           : administer(expiry.statements().getFirst(), new HashMap<>(expiry.parameters()));
     }
     return write(history.drawWrite(random));
+  }
+
+  /**
+   * Some writes of one account, to be started together. Some give up early, and some come twice
+   * under an idempotency key.
+   */
+  public List<Runnable> drawRush() {
+    List<Runnable> rush = new ArrayList<>();
+    for (int left = random.nextInt(3, 9); left > 0; left--) {
+      Write write = history.drawForRush(random);
+      long timeoutMillis =
+          random.nextInt(4) == 0 ? random.nextInt(1, 60) : TransactionOptions.DEFAULT_TIMEOUT;
+      Map<String, String> metadata =
+          write.kind() != Write.Kind.DEBIT && random.nextInt(3) == 0
+              ? Map.of(IdempotencyKey.METADATA_NAME, "op " + write.number())
+              : Map.of();
+      TransactionOptions options = new TransactionOptions(false, timeoutMillis, metadata);
+      rush.addAll(Collections.nCopies(1 + metadata.size(), () -> write(write, options, true)));
+    }
+    return rush;
   }
 
   /** Creates an index or, less often, drops one. */
@@ -132,17 +154,24 @@ public record Client(Database database, History history, RandomGenerator random)
   }
 
   private boolean write(Write write) {
+    return write(
+        write, TransactionOptions.DEFAULT, write.statements().size() == 1 && random.nextInt(3) > 0);
+  }
+
+  private boolean write(Write write, TransactionOptions options, boolean autoCommit) {
     List<String> statements = write.statements();
     Map<String, @Nullable Object> parameters = new HashMap<>(write.parameters());
+    parameters.put("run", null);
     long floor = history.newestVersionSeen();
-    try (Transaction transaction = database.begin(TransactionOptions.DEFAULT)) {
+    try (Transaction transaction = database.begin(options)) {
       long created = 0;
       RowSink sink = row -> parameters.put("saw", row[0]);
-      if (statements.size() == 1 && random.nextInt(3) > 0) {
+      if (autoCommit) {
+        PreparedStatement statement =
+            new NumberedStatement(transaction.prepare(statements.getFirst()), history::nextRun);
         created =
             transaction
-                .runAndCommit(
-                    transaction.prepare(statements.getFirst()), new HashMap<>(parameters), sink)
+                .runAndCommit(statement, new HashMap<>(parameters), sink)
                 .counters()
                 .getOrDefault(Counter.NODES_CREATED, 0L);
       } else {
@@ -177,9 +206,14 @@ public record Client(Database database, History history, RandomGenerator random)
       } else if (e.code() == ErrorCode.CONSTRAINT_VIOLATED) {
         history.clashes().add(new History.Clash(write, floor, history.newestVersionSeen()));
         history.denied().put(write.number(), e.getMessage());
+      } else if (e.code() == ErrorCode.ALREADY_APPLIED) {
+        history.foundApplied().add(write.number());
       } else if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {
         requireExcusable(e, write);
-        history.denied().put(write.number(), e.code() + ": " + e.getMessage());
+        // Under a key, the other copy may commit.
+        if (options.metadata().isEmpty()) {
+          history.denied().put(write.number(), e.code() + ": " + e.getMessage());
+        }
       }
       return false;
     }

@@ -1,8 +1,10 @@
 package keystone.sim.workload;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ public final class History {
   private final List<Reply> replies = new ArrayList<>();
   private final List<Clash> clashes = new ArrayList<>();
   private final List<Long> readyVersions = new ArrayList<>();
+  private final Set<Long> foundApplied = new HashSet<>();
+  private long runs;
   private long newestVersionSeen;
   private long claims;
 
@@ -60,6 +64,15 @@ public final class History {
     return deniedWith;
   }
 
+  /** The writes of which a repeat was told that they had been applied. */
+  public Set<Long> foundApplied() {
+    return foundApplied;
+  }
+
+  long nextRun() {
+    return ++runs;
+  }
+
   public List<Answer> answers() {
     return answers;
   }
@@ -87,6 +100,10 @@ public final class History {
         random.nextInt(5) == 0
             ? Write.claim(nextNumber(), Claim.draw(claims++, random))
             : Write.draw(nextNumber(), payments, random));
+  }
+
+  Write drawForRush(RandomGenerator random) {
+    return began(Write.drawForRush(nextNumber(), random));
   }
 
   Write drawExpiry(RandomGenerator random) {

@@ -35,7 +35,7 @@ public record Write(
   static final int SEATS = 12;
   static final List<String> GUESTS = List.of("ash", "birch", "cedar");
 
-  private static final String RECORDED = " CREATE (:Op {id: $op})";
+  private static final String RECORDED = " CREATE (:Op {id: $op, run: $run})";
   private static final String BOTH = "MATCH (a:Account {id: $a}), (b:Account {id: $b}) ";
   private static final String WITH_GUEST = "MATCH (a:Account {id: $a}), (g:Guest {id: $guest}) ";
   private static final String SEAT_NUMBER = "$amount % " + SEATS + " * [1, 1.0][$op % 2]";
@@ -95,6 +95,18 @@ public record Write(
     EXPEL("MATCH (a:Account {id: $a}) REMOVE a:Member" + RECORDED),
     /** Its {@link Claim} gives the statements. */
     CLAIM,
+    // These come in rushes on one account, and so run in groups (W40).
+    DEBIT(
+        BOTH
+            + "WHERE a.balance >= $amount SET a.balance = a.balance - $amount, b.balance = b.balance + $amount"
+            + RECORDED
+            + " RETURN a.balance"),
+    /** Reads a row that it does not write (W41). */
+    FEE(
+        BOTH
+            + "WITH a, b, [a.balance, b.balance] AS saw SET a.balance = a.balance - $amount CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
+            + RECORDED
+            + " RETURN saw"),
     // These are changes of the catalog, and no transactions.
     EXPIRE_TIPS("CALL keystone.expireBefore('TIPPED', 'op', $op - " + KEPT_OPERATIONS + ")"),
     EXPIRE_LINKS(
@@ -145,6 +157,17 @@ public record Write(
         null);
   }
 
+  /** Draws one that updates the first account, and keeps its balance near the limit of a debit. */
+  static Write drawForRush(long number, RandomGenerator random) {
+    long other = random.nextInt(1, ACCOUNTS);
+    long amount = random.nextInt(1, 100);
+    return switch (random.nextInt(5)) {
+      case 0 -> new Write(Kind.FEE, number, 0, other, "", amount, null);
+      case 1, 2 -> new Write(Kind.DEBIT, number, 0, other, "", amount, null);
+      default -> new Write(Kind.TRANSFER, number, other, 0, "", amount, null);
+    };
+  }
+
   boolean isPayment() {
     return kind == Kind.TRANSFER
         || kind == Kind.TRANSFER_IN_STEPS
@@ -174,10 +197,17 @@ public record Write(
         }
       }
       case TRANSFER, TRANSFER_IN_STEPS -> {
-        graph.accounts.put(
-            a, new Account(graph.account(a).balance() - amount, graph.account(a).mark()));
-        graph.accounts.put(
-            b, new Account(graph.account(b).balance() + amount, graph.account(b).mark()));
+        credit(graph, a, -amount);
+        credit(graph, b, amount);
+        graph.add(new Edge("PAID", a, b, number, 0));
+      }
+      case DEBIT -> {
+        require(graph.account(a).balance() >= amount, "the balance was too low");
+        credit(graph, a, -amount);
+        credit(graph, b, amount);
+      }
+      case FEE -> {
+        credit(graph, a, -amount);
         graph.add(new Edge("PAID", a, b, number, 0));
       }
       case PAY, LOOK_AND_PAY, COUNT_AND_PAY -> graph.add(new Edge("PAID", a, b, number, 0));
@@ -238,12 +268,23 @@ public record Write(
       case LOOK_AND_PAY ->
           saw.equals(List.of(graph.account(b).balance(), edges(graph, "PAID", b)).toString());
       case COUNT_AND_PAY -> saw.equals(Integer.toString(edges(graph, "PAID", b)));
+      case DEBIT -> {
+        long left = graph.account(a).balance() - amount;
+        yield changed ? left >= 0 && saw.equals(Long.toString(left)) : left < 0;
+      }
+      case FEE ->
+          saw.equals(List.of(graph.account(a).balance(), graph.account(b).balance()).toString());
       case TOUCH, UNPAY -> changed == graph.edges.containsKey(amount);
       case ARRIVE -> changed != guestIsIn;
       case TIP, LEAVE, SEAT, ENROL -> changed == guestIsIn;
       case LINK -> changed == (guestIsIn && edges(graph, "LINKED", guest) == 0);
       default -> changed;
     };
+  }
+
+  private static void credit(Graph graph, long id, long amount) {
+    graph.accounts.put(
+        id, new Account(graph.account(id).balance() + amount, graph.account(id).mark()));
   }
 
   private int edges(Graph graph, String type, Object to) {

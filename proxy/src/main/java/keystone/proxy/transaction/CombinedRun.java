@@ -1,0 +1,97 @@
+package keystone.proxy.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Function;
+import keystone.model.change.Change;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.attempt.SharedRows;
+import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.combine.Layer;
+import keystone.proxy.combine.Member;
+import keystone.proxy.combine.Member.Ending;
+import keystone.proxy.locks.LockEscalation;
+import keystone.proxy.management.LastingEffects;
+import keystone.proxy.retry.Conflict;
+import keystone.query.result.Summary;
+import keystone.query.graph.WriteSet;
+import org.jspecify.annotations.Nullable;
+
+/** The tries of an auto-commit write, once it has lost a row and may share a commit (W40). */
+final class CombinedRun implements Member.Work {
+  /** Alone it can lock its rows, and so does not starve between groups that lose to each other. */
+  private static final int MOST_JOINS = 8;
+
+  private final AttemptSeries attempts;
+  private final Function<Attempt, Summary> statement;
+  private List<Change> expected = List.of();
+  private int joinsLeft = MOST_JOINS;
+  private @Nullable Conflict lost;
+  private @Nullable Summary summary;
+  private boolean hasWritten;
+
+  CombinedRun(AttemptSeries attempts, Function<Attempt, Summary> statement) {
+    this.attempts = attempts;
+    this.statement = statement;
+  }
+
+  /** Whether the next try, after this loss, is in a group. If not, it needs a turn of its own. */
+  boolean tryToJoin(Conflict conflict) {
+    LockEscalation locks = attempts.locks();
+    expected = locks.lastPrepared();
+    boolean joins =
+        joinsLeft > 0 && !locks.holdsOthersUp() && attempts.combiner().suits(conflict, expected);
+    lost = joins ? conflict : null;
+    return joins;
+  }
+
+  boolean isDue() {
+    return lost != null;
+  }
+
+  /** Makes one try, with its commit. */
+  Summary runAndCommit() {
+    Conflict conflict = requireNonNull(lost);
+    lost = null;
+    joinsLeft--;
+    Member member = new Member(attempts.lifeline, expected, this);
+    String team = attempts.client.identity().team();
+    switch (attempts.combiner().join(conflict.element(), team, member)) {
+      case Ending.Done(long version) -> attempts.noteVersion(version);
+      case Ending.Failed(RuntimeException failure) -> throw failure;
+      case Ending.Alone() -> {
+        joinsLeft = 0;
+        throw conflict;
+      }
+    }
+    if (hasWritten) {
+      attempts.client.effects().note(LastingEffects.Extent.COMMIT);
+    }
+    attempts.release();
+    return requireNonNull(summary);
+  }
+
+  @Override
+  public Layer run(Snapshot snapshot, SharedRows rows) {
+    attempts.meter.setHoldsOthersUp(true);
+    try {
+      SharedRows.Reads reads = rows.new Reads();
+      Attempt attempt = attempts.beginInGroup(snapshot, reads);
+      summary = statement.apply(attempt);
+      attempt.writes().requireNoBreach();
+      List<Change> changes = attempts.finalChanges(attempt);
+      WriteSet holds = reads.holdsBeside(changes);
+      hasWritten = !changes.isEmpty();
+      return new Layer(attempt.writes(), changes, attempt.finalChanges().sharesOf(changes), holds);
+    } finally {
+      attempts.meter.stop();
+      attempts.meter.setHoldsOthersUp(false);
+    }
+  }
+
+  @Override
+  public void reviewRights() {
+    attempts.client.reviewRights();
+  }
+}

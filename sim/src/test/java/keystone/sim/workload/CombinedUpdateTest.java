@@ -1,0 +1,336 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.change.Change;
+import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
+import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Prepare;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements that wait for one row share a commit, and nothing else (W40 to W42, D20). */
+final class CombinedUpdateTest {
+  private static final String TILL = "MATCH (t:Till {id: 0}) ";
+  private static final String ADD = TILL + "SET t.n = t.n + 1 RETURN t.n";
+  private static final Duration HOP = Duration.ofMillis(1);
+
+  private SecuredCluster secured = new SecuredCluster();
+  private CalmCluster cluster = secured.cluster;
+
+  @Test
+  void guardedDebitsNeverOverdrawAndTakeFewCommits() {
+    open(100);
+
+    List<String> outcomes =
+        all(40, i -> start(i % 2, TILL + "WHERE t.n >= 3 SET t.n = t.n - 3 RETURN t.n"));
+
+    assertThat(outcomes)
+        .filteredOn(rows -> !rows.isEmpty())
+        .containsExactlyInAnyOrderElementsOf(
+            rowsOf(IntStream.rangeClosed(1, 33).map(i -> 100 - 3 * i)));
+    assertThat(secured.root(TILL + "RETURN t.n")).isEqualTo("[1]");
+    assertThat(commits()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void oneThatFailsOnAnothersWriteMeetsOnlyWhatHasCommitted() {
+    open(0);
+
+    // The sixth in any order divides by zero, unless it runs after all the others.
+    List<String> outcomes =
+        all(
+            10,
+            i ->
+                start(
+                    0,
+                    i == 5
+                        ? TILL + "SET t.n = t.n + 1 + 0 * (1 / (t.n / 4 - 1)) RETURN t.n"
+                        : ADD));
+
+    assertThat(outcomes).containsExactlyInAnyOrderElementsOf(rowsOf(IntStream.rangeClosed(1, 10)));
+    assertThat(outcomes.get(5)).isEqualTo("[10]");
+  }
+
+  @Test
+  void thoseThatReadMoreThanRowsTakeTheirOwnTurns() {
+    open(0);
+    String counting =
+        TILL
+            + "WITH t, COUNT { (t)-->() } AS had SET t.n = t.n + 1 CREATE (t)-[:GAVE]->(:Slip) RETURN t.n - had";
+    secured.root(counting);
+
+    assertThat(all(10, _ -> start(0, counting))).containsOnly("[1]");
+  }
+
+  @Test
+  void aRowThatWasOnlyReadIsHeld() {
+    open(0);
+    String paying =
+        TILL + "MATCH (p:Till {id: 1}) SET t.n = t.n + 1 + p.n CREATE (p)-[:GAVE]->(t) RETURN t.n";
+    secured.root(paying);
+    cluster.messages.clear();
+
+    all(6, _ -> start(0, paying));
+
+    assertThat(prepares().flatMap(prepare -> prepare.changes().stream()))
+        .anyMatch(change ->
+            change instanceof Change.PatchVertex patch
+                && patch.vertex().key() == 1
+                && !patch.shared());
+  }
+
+  @Test
+  void anUnknownOutcomeIsToldToAllAndNoneRunsAgain() {
+    open(0);
+    List<CompletableFuture<String>> calls =
+        IntStream.range(0, 6).mapToObj(_ -> start(1, ADD)).toList();
+    awaitPrepareOf(6);
+    cluster.losesTicks = true;
+
+    List<String> outcomes = calls.stream().map(cluster::await).toList();
+    cluster.losesTicks = false;
+
+    assertThat(outcomes).containsOnly("[1]", "OUTCOME_UNKNOWN").containsOnlyOnce("[1]");
+    assertThat(secured.root(TILL + "RETURN t.n")).isIn("[1]", "[6]");
+  }
+
+  @Test
+  void oneThatIsTerminatedDuringThePrepareLeavesNoTrace() {
+    open(0);
+    List<Transaction> begun = new ArrayList<>();
+    List<CompletableFuture<String>> calls =
+        IntStream.range(0, 6).mapToObj(_ -> start(0, "root", Map.of(), ADD, begun::add)).toList();
+    awaitPrepareOf(6);
+
+    int victim = calls.get(2).isDone() ? 3 : 2;
+    cluster
+        .proxy(0)
+        .loop()
+        .execute(() ->
+            begun.get(victim).terminate(new KeystoneException(ErrorCode.TERMINATED, "Ended")));
+
+    assertThat(calls.stream().map(cluster::await))
+        .containsExactlyInAnyOrder("[1]", "[2]", "[3]", "[4]", "[5]", "TERMINATED");
+    assertThat(secured.root(TILL + "RETURN t.n")).isEqualTo("[5]");
+  }
+
+  @Test
+  void oneThatLosesItsRightDuringThePrepareLeavesNoTrace() {
+    open(0);
+    clerk("ann");
+    List<CompletableFuture<String>> calls =
+        IntStream.range(0, 6)
+            .mapToObj(i -> start(0, i == 3 ? "ann" : "root", Map.of(), ADD, _ -> {}))
+            .toList();
+    cluster.losesPrepares = prepare -> sets(prepare, 6);
+    awaitPrepareOf(6);
+
+    secured.root("REVOKE GRANT WRITE ON GRAPH * FROM ann");
+    cluster.losesPrepares = _ -> false;
+
+    assertThat(calls.stream().map(cluster::await))
+        .containsExactlyInAnyOrder("[1]", "[2]", "[3]", "[4]", "[5]", "FORBIDDEN");
+    assertThat(secured.root(TILL + "RETURN t.n")).isEqualTo("[5]");
+  }
+
+  @Test
+  void nothingIsCombinedBeforeAnUpgradeIsFinalized() {
+    cluster = CalmCluster.beforeUpgrade(2);
+    secured = new SecuredCluster(cluster);
+    open(0);
+
+    all(6, _ -> start(0, ADD));
+
+    assertThat(commits()).isEqualTo(6);
+  }
+
+  /**
+   * Each success is one event, with its own user and metadata, and the balances that it saw and
+   * left. Meanwhile keys are repeated, statements are terminated, and rights come and go.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void theFeedTellsExactlyWhatTheClientsWereTold(long seed) {
+    Random random = new Random(seed);
+    cluster = new CalmCluster(seed, 4, SecuredCluster.SETTINGS);
+    secured = new SecuredCluster(cluster);
+    open(20);
+    clerk("ann");
+    clerk("bob");
+    secured.root(
+        "DENY READ {secret} ON GRAPH * TO bob", TILL + "SET t.secret = 1 CREATE (t)-[:GAVE]->(t)");
+    secured.root("ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
+    String from = secured.root("CALL db.cdc.current()").replaceAll("[\\[\\]]", "");
+    cluster.messages.clear();
+
+    record Call(String user, String key, int amount, CompletableFuture<String> outcome) {}
+    List<Call> calls = new ArrayList<>();
+    List<Transaction> open = new ArrayList<>();
+    CompletableFuture<String> change = CompletableFuture.completedFuture("");
+    boolean annWrites = true;
+    for (int i = 0; i < 150; i++) {
+      String user = List.of("root", "ann", "bob").get(random.nextInt(3));
+      String key = "key " + (i - random.nextInt(2));
+      int amount = random.nextInt(1, 10) * (random.nextInt(5) < 3 ? -1 : 1);
+      String text =
+          TILL
+              + "MATCH (p:Till {id: %d}) WHERE t.n >= %d SET t.n = t.n + %d CREATE (p)-[:GAVE]->(t) RETURN t.n, t.secret"
+                  .formatted(random.nextInt(1, 5), -amount, amount);
+      int proxy = random.nextInt(2);
+      calls.add(
+          new Call(
+              user,
+              key,
+              amount,
+              start(
+                  proxy,
+                  user,
+                  Map.of("idempotencyKey", key),
+                  text,
+                  proxy == 0 ? open::add : _ -> {})));
+      if (random.nextInt(12) == 0 && !open.isEmpty()) {
+        Transaction victim = open.get(random.nextInt(Math.max(0, open.size() - 12), open.size()));
+        cluster
+            .proxy(0)
+            .loop()
+            .execute(() -> victim.terminate(new KeystoneException(ErrorCode.TERMINATED, "Ended")));
+      }
+      if (change.isDone() && random.nextInt(20) == 0) {
+        change =
+            start(
+                1,
+                annWrites
+                    ? "REVOKE GRANT WRITE ON GRAPH * FROM ann"
+                    : "GRANT WRITE ON GRAPH * TO ann");
+        annWrites = !annWrites;
+      }
+      cluster.simulation.runFor(HOP.multipliedBy(random.nextInt(4)));
+    }
+
+    List<String> told = new ArrayList<>();
+    Set<String> usedKeys = new HashSet<>();
+    for (Call call : calls) {
+      String outcome = cluster.await(call.outcome);
+      if (outcome.startsWith("[")) {
+        assertThat(outcome).endsWith(call.user.equals("bob") ? ", null]" : ", 1]");
+        long left = Long.parseLong(outcome.substring(1, outcome.indexOf(',')));
+        assertThat(left).isNotNegative();
+        assertThat(usedKeys.add(call.key)).isTrue();
+        told.add(List.of(call.user, call.key, left - call.amount, left).toString());
+      } else {
+        assertThat(outcome).isIn("", "ALREADY_APPLIED", "TERMINATED", "FORBIDDEN");
+      }
+    }
+    String events = "CALL db.cdc.query('" + from + "') YIELD txId, metadata, event ";
+    String updates =
+        secured.root(
+            events
+                + "WHERE event.eventType = 'n' RETURN metadata.executingUser, metadata.txMetadata.idempotencyKey, event.state.before.properties.n, event.state.after.properties.n");
+    assertThat(updates.split("(?<=])")).containsExactlyInAnyOrderElementsOf(told);
+    assertThat(secured.root(events + "WITH txId, count(*) AS events RETURN events, count(*)"))
+        .isEqualTo("[2, " + told.size() + "]");
+    String balance = "20";
+    for (String update : updates.split("(?<=])")) {
+      String[] fields = update.replace("]", "").split(", ", -1);
+      assertThat(fields[2]).isEqualTo(balance);
+      balance = fields[3];
+    }
+    assertThat(secured.root(TILL + "RETURN t.n")).isEqualTo("[" + balance + "]");
+    assertThat(commits()).isLessThan(told.size() / 2);
+  }
+
+  private void open(int balance) {
+    secured.root(
+        "CREATE CONSTRAINT FOR (t:Till) REQUIRE t.id IS UNIQUE",
+        "UNWIND range(0, 4) AS id CREATE (:Till {id: id, n: CASE id WHEN 0 THEN "
+            + balance
+            + " ELSE 0 END})");
+    cluster.run(1, cluster.identityOf("root"), "RETURN 1");
+    cluster.delayMessages(HOP);
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    cluster.messages.clear();
+  }
+
+  private void clerk(String name) {
+    secured.user(
+        name, "GRANT ACCESS ON DATABASE *", "GRANT MATCH {*} ON GRAPH *", "GRANT WRITE ON GRAPH *");
+    secured.root("CALL keystone.setUser('" + name + "', {team: 'root'})");
+  }
+
+  private List<String> all(int count, IntFunction<CompletableFuture<String>> start) {
+    return IntStream.range(0, count).mapToObj(start).toList().stream().map(cluster::await).toList();
+  }
+
+  private CompletableFuture<String> start(int proxy, String statement) {
+    return start(proxy, "root", Map.of(), statement, _ -> {});
+  }
+
+  /** Gives the rows, or the failure's code. */
+  private CompletableFuture<String> start(
+      int proxy,
+      String user,
+      Map<String, String> metadata,
+      String statement,
+      Consumer<Transaction> onBegin) {
+    return cluster.start(
+        proxy,
+        cluster.identityOf(user),
+        new TransactionOptions(false, TransactionOptions.DEFAULT_TIMEOUT, metadata),
+        transaction -> {
+          onBegin.accept(transaction);
+          try {
+            return CalmCluster.autoCommit(transaction, statement, Map.of());
+          } catch (KeystoneException e) {
+            return e.code().name();
+          }
+        });
+  }
+
+  private void awaitPrepareOf(long balance) {
+    cluster.runUntil(() -> prepares().anyMatch(prepare -> sets(prepare, balance)));
+  }
+
+  private static boolean sets(Prepare prepare, long balance) {
+    return prepare.changes().stream()
+        .anyMatch(change ->
+            change instanceof Change.PatchVertex patch
+                && patch.patch().size() == 1
+                && Long.valueOf(balance).equals(patch.patch().valueAt(0)));
+  }
+
+  private Stream<Prepare> prepares() {
+    return cluster.messages.stream().filter(Prepare.class::isInstance).map(Prepare.class::cast);
+  }
+
+  private long commits() {
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    return cluster.messages.stream()
+        .flatMap(message ->
+            message instanceof Outcome outcome && outcome.version() != Outcome.ABORTED
+                ? Stream.of(outcome.id())
+                : Stream.empty())
+        .distinct()
+        .count();
+  }
+
+  private static List<String> rowsOf(IntStream values) {
+    return values.mapToObj(value -> "[" + value + "]").toList();
+  }
+}
