@@ -54,8 +54,9 @@ public final class Combiner {
   }
 
   private void serve(Key key, ArrayDeque<Member> line) {
+    Rest rest = new Rest();
     for (line.removeIf(Member::hasLeft); !line.isEmpty(); line.removeIf(Member::hasLeft)) {
-      new Group(services, key.element, key.team, line).commit();
+      new Group(services, key.element, key.team, line).commit(rest);
     }
     lines.remove(key);
   }

@@ -61,6 +61,9 @@ final class Group {
   /** In the order in which they run. */
   private final List<Member> members = new ArrayList<>();
 
+  /** When its latest try began. */
+  private long triedNanos;
+
   /** Make it on the fiber that commits it. */
   Group(GroupServices services, long element, String team, ArrayDeque<Member> line) {
     this.services = services;
@@ -85,12 +88,16 @@ final class Group {
         && Contention.element(change) == element;
   }
 
-  /** Returns when every member has been told its ending. It throws nothing. */
-  void commit() {
+  /** Returns when every member has been told its ending, and the line has rested. It throws nothing. */
+  void commit(Rest rest) {
     try {
       locks.queueAt(element);
+      long turnNanos = loop.nowNanos();
       long version = untilItHolds();
       members.forEach(member -> member.end(new Ending.Done(version)));
+      locks.releaseRows();
+      // With its turn, or newcomers would commit one by one meanwhile.
+      RetryPolicy.pause(rest.nanosAfter(triedNanos - turnNanos, loop.nowNanos() - triedNanos), lifeline);
     } catch (RuntimeException failure) {
       members.forEach(member -> member.end(endingOf(member, failure)));
     } finally {
@@ -103,11 +110,11 @@ final class Group {
   private long untilItHolds() {
     RetryPolicy retries = null;
     while (true) {
-      long begunNanos = loop.nowNanos();
+      triedNanos = loop.nowNanos();
       try {
         return tryOnce();
       } catch (Conflict conflict) {
-        long ranNanos = loop.nowNanos() - begunNanos;
+        long ranNanos = loop.nowNanos() - triedNanos;
         retries = retries == null ? new RetryPolicy(loop) : retries;
         if (!(retries.next(conflict, ranNanos) instanceof Retry.Behind(_, long pauseNanos))) {
           // No reason to retry, which would give each member as much patience again.

@@ -179,6 +179,10 @@ public final class LockEscalation {
     }
   }
 
+  public void releaseRows() {
+    rows.release();
+  }
+
   /** Call it when a statement or a commit has ended, in whatever way. */
   public void endStep() {
     rows.reset();

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.runtime.Loop;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -30,6 +31,7 @@ final class CombinedRun implements Member.Work {
   private @Nullable Conflict lost;
   private @Nullable Summary summary;
   private boolean hasWritten;
+  private long spentNanos;
 
   CombinedRun(AttemptSeries attempts, Function<Attempt, Summary> statement) {
     this.attempts = attempts;
@@ -50,6 +52,10 @@ final class CombinedRun implements Member.Work {
     return lost != null;
   }
 
+  long spentNanos() {
+    return spentNanos;
+  }
+
   /** Makes one try, with its commit. */
   Summary runAndCommit() {
     Conflict conflict = requireNonNull(lost);
@@ -57,7 +63,11 @@ final class CombinedRun implements Member.Work {
     joinsLeft--;
     Member member = new Member(attempts.lifeline, expected, this);
     String team = attempts.client.identity().team();
-    switch (attempts.combiner().join(conflict.element(), team, member)) {
+    Loop loop = attempts.lifeline.loop();
+    long joinedNanos = loop.nowNanos();
+    Ending ending = attempts.combiner().join(conflict.element(), team, member);
+    spentNanos += loop.nowNanos() - joinedNanos;
+    switch (ending) {
       case Ending.Done(long version) -> attempts.noteVersion(version);
       case Ending.Failed(RuntimeException failure) -> throw failure;
       case Ending.Alone() -> {

@@ -83,6 +83,10 @@ final class StatementRun implements Supplier<Summary> {
     return combined.tryToJoin(conflict);
   }
 
+  long combinedNanos() {
+    return combined == null ? 0 : combined.spentNanos();
+  }
+
   private Summary run() {
     Speculation speculation = speculates ? attempts.speculate(writes) : null;
     speculates = false;
