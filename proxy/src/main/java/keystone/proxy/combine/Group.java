@@ -64,6 +64,9 @@ final class Group {
   /** When its latest try began. */
   private long triedNanos;
 
+  /** On tries that rivals for its row have won. */
+  private long lostNanos;
+
   /** Make it on the fiber that commits it. */
   Group(GroupServices services, long element, String team, ArrayDeque<Member> line) {
     this.services = services;
@@ -92,12 +95,11 @@ final class Group {
   void commit(Rest rest) {
     try {
       locks.queueAt(element);
-      long turnNanos = loop.nowNanos();
       long version = untilItHolds();
       members.forEach(member -> member.end(new Ending.Done(version)));
       locks.releaseRows();
       // With its turn, or newcomers would commit one by one meanwhile.
-      RetryPolicy.pause(rest.nanosAfter(triedNanos - turnNanos, loop.nowNanos() - triedNanos), lifeline);
+      RetryPolicy.pause(rest.nanosAfter(lostNanos, loop.nowNanos() - triedNanos), lifeline);
     } catch (RuntimeException failure) {
       members.forEach(member -> member.end(endingOf(member, failure)));
     } finally {
@@ -123,6 +125,7 @@ final class Group {
         if (!dropThoseToBlame(conflict.changes())) {
           RetryPolicy.pause(pauseNanos, lifeline);
           locks.escalate(new Conflict(element, conflict.changes()), ranNanos);
+          lostNanos += conflict.changes().isEmpty() ? 0 : loop.nowNanos() - triedNanos;
         }
       }
     }
