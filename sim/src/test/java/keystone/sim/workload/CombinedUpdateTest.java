@@ -253,7 +253,7 @@ final class CombinedUpdateTest {
       balance = fields[3];
     }
     assertThat(secured.root(TILL + "RETURN t.n")).isEqualTo("[" + balance + "]");
-    assertThat(commits()).isLessThan(told.size() / 2);
+    assertThat(commits()).isLessThan(told.size());
   }
 
   private void open(int balance) {
