@@ -12,7 +12,7 @@ final class Rest {
   private static final double KEPT_SHARE = 0.97;
 
   /** However slow commits have been, as in a failover. */
-  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(100);
+  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(250);
 
   private long nanos;
 
