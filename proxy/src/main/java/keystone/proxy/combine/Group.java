@@ -91,7 +91,9 @@ final class Group {
         && Contention.element(change) == element;
   }
 
-  /** Returns when every member has been told its ending, and the line has rested. It throws nothing. */
+  /**
+   * Returns when every member has been told its ending, and the line has rested. It throws nothing.
+   */
   void commit(Rest rest) {
     try {
       locks.queueAt(element);

@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.runtime.Loop;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -15,8 +14,9 @@ import keystone.proxy.combine.Member.Ending;
 import keystone.proxy.locks.LockEscalation;
 import keystone.proxy.management.LastingEffects;
 import keystone.proxy.retry.Conflict;
-import keystone.query.result.Summary;
 import keystone.query.graph.WriteSet;
+import keystone.query.result.Summary;
+import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** The tries of an auto-commit write, once it has lost a row and may share a commit (W40). */

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import keystone.query.PreparedStatement;
-import keystone.query.result.Summary;
 import keystone.query.result.RowSink;
+import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
 
 /**
