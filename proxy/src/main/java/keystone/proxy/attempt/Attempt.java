@@ -66,6 +66,7 @@ public final class Attempt implements Graph {
   private long statementMillis;
   private int namesFound = Integer.MAX_VALUE;
   private boolean hasRead;
+  private boolean hasReadOnlyRows = true;
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable FinalChanges finalChanges;
@@ -196,6 +197,11 @@ public final class Attempt implements Graph {
         && writes.isEmpty()
         && memory.planCount() == 1
         && !(mode instanceof AttemptMode.Batched);
+  }
+
+  /** Whether it has read no edge and made no scan. */
+  public boolean hasReadOnlyRows() {
+    return hasReadOnlyRows;
   }
 
   /** Lets it move to a later snapshot. Call it before the first read. */
@@ -341,7 +347,11 @@ public final class Attempt implements Graph {
   private Read openUnder(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {
     lifeline.check();
     hasRead = true;
-    return joinsNewVertex(input) ? Read.of(null) : source.open(planned, input, overlay, guess);
+    if (joinsNewVertex(input)) {
+      return Read.of(null);
+    }
+    hasReadOnlyRows &= planned instanceof ReadSpec.Fetch;
+    return source.open(planned, input, overlay, guess);
   }
 
   @Override

@@ -3,7 +3,6 @@ package keystone.proxy.transaction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -51,6 +50,14 @@ import org.jspecify.annotations.Nullable;
  * the client notices only the delay. Only this class changes the {@link Phase}.
  */
 final class AttemptSeries {
+
+  /** Asked when a try has lost a conflict. */
+  interface Combining {
+    Combining NEVER = (_, _) -> false;
+
+    /** Whether the next try waits in a group's line (W40), and so needs no turn or lock. */
+    boolean takesOver(Conflict conflict, long ranNanos);
+  }
 
   final Lifeline lifeline;
   final TransactionMeter meter;
@@ -153,13 +160,10 @@ final class AttemptSeries {
 
   /** Does one statement or commit, on the current attempt or on as many new ones as it takes. */
   <T> T untilItHolds(Supplier<T> work) {
-    return untilItHolds(work, _ -> false);
+    return untilItHolds(work, Combining.NEVER);
   }
 
-  /**
-   * Takes the test of whether the work, having lost a conflict, does its own waiting for a turn.
-   */
-  <T> T untilItHolds(Supplier<T> work, Predicate<Conflict> combines) {
+  <T> T untilItHolds(Supplier<T> work, Combining combining) {
     meter.beginStep();
     RetryPolicy retries = null;
     IdempotencyKey.Unfinished awaited = null;
@@ -172,7 +176,7 @@ final class AttemptSeries {
         } catch (RetryReason reason) {
           long ranNanos = graph.loop().nowNanos() - begunNanos;
           retries = retries == null ? new RetryPolicy(graph.loop()) : retries;
-          awaitRetry(retries, reason, ranNanos, combines);
+          awaitRetry(retries, reason, ranNanos, combining);
         } catch (IdempotencyKey.Unfinished unfinished) {
           awaited = unfinished;
           retries = null;
@@ -373,7 +377,7 @@ final class AttemptSeries {
 
   /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
   private void awaitRetry(
-      RetryPolicy retries, RetryReason reason, long ranNanos, Predicate<Conflict> combines) {
+      RetryPolicy retries, RetryReason reason, long ranNanos, Combining combining) {
     dropAttempt();
     boolean mayRetry =
         history.isReplayable()
@@ -383,7 +387,7 @@ final class AttemptSeries {
       case Retry.After(long nanos) -> pause(nanos);
       case Retry.Behind(Conflict conflict, long nanos) -> {
         pause(nanos);
-        if (!combines.test(conflict)) {
+        if (!combining.takesOver(conflict, ranNanos)) {
           locks().escalate(conflict, ranNanos);
         }
       }

@@ -14,6 +14,7 @@ import keystone.proxy.combine.Member.Ending;
 import keystone.proxy.locks.LockEscalation;
 import keystone.proxy.management.LastingEffects;
 import keystone.proxy.retry.Conflict;
+import keystone.proxy.retry.Unconfirmed;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Summary;
 import keystone.runtime.Loop;
@@ -24,11 +25,17 @@ final class CombinedRun implements Member.Work {
   /** Alone it can lock its rows, and so does not starve between groups that lose to each other. */
   private static final int MOST_JOINS = 8;
 
+  private record Loss(Conflict conflict, long ranNanos) {}
+
   private final AttemptSeries attempts;
   private final Function<Attempt, Summary> statement;
   private List<Change> expected = List.of();
   private int joinsLeft = MOST_JOINS;
-  private @Nullable Conflict lost;
+  private @Nullable Loss lost;
+
+  /** The loss for which it joined a group that could not take it. */
+  private @Nullable Loss left;
+
   private @Nullable Summary summary;
   private boolean hasWritten;
   private long spentNanos;
@@ -39,17 +46,26 @@ final class CombinedRun implements Member.Work {
   }
 
   /** Whether the next try, after this loss, is in a group. If not, it needs a turn of its own. */
-  boolean tryToJoin(Conflict conflict) {
+  boolean tryToJoin(Conflict conflict, long ranNanos) {
     LockEscalation locks = attempts.locks();
     expected = locks.lastPrepared();
     boolean joins =
         joinsLeft > 0 && !locks.holdsOthersUp() && attempts.combiner().suits(conflict, expected);
-    lost = joins ? conflict : null;
+    lost = joins ? new Loss(conflict, ranNanos) : null;
     return joins;
   }
 
   boolean isDue() {
     return lost != null;
+  }
+
+  /** Comes before a try of its own. Takes the turn or the lock that joining has put off. */
+  void escalateIfLeft() {
+    Loss loss = left;
+    left = null;
+    if (loss != null) {
+      attempts.locks().escalate(loss.conflict, loss.ranNanos);
+    }
   }
 
   long spentNanos() {
@@ -58,21 +74,23 @@ final class CombinedRun implements Member.Work {
 
   /** Makes one try, with its commit. */
   Summary runAndCommit() {
-    Conflict conflict = requireNonNull(lost);
+    Loss loss = requireNonNull(lost);
     lost = null;
     joinsLeft--;
     Member member = new Member(attempts.lifeline, expected, this);
     String team = attempts.client.identity().team();
     Loop loop = attempts.lifeline.loop();
     long joinedNanos = loop.nowNanos();
-    Ending ending = attempts.combiner().join(conflict.element(), team, member);
+    Ending ending = attempts.combiner().join(loss.conflict.element(), team, member);
     spentNanos += loop.nowNanos() - joinedNanos;
     switch (ending) {
       case Ending.Done(long version) -> attempts.noteVersion(version);
       case Ending.Failed(RuntimeException failure) -> throw failure;
       case Ending.Alone() -> {
         joinsLeft = 0;
-        throw conflict;
+        left = loss;
+        // No further loss, which would hide how long its own runs take (I4).
+        throw new Unconfirmed();
       }
     }
     if (hasWritten) {

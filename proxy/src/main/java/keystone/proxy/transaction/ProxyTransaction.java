@@ -268,7 +268,8 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     try {
       StatementRun run =
           new StatementRun(attempts, forecast, statement, parameters, startMillis, rows, commit);
-      summary = attempts.untilItHolds(run, writes ? run::tryToCombine : _ -> false);
+      summary =
+          attempts.untilItHolds(run, writes ? run::tryToCombine : AttemptSeries.Combining.NEVER);
     } catch (NoMoreRowsWanted e) {
       if (statement.kind() != Kind.READ) {
         throw e;

@@ -26,6 +26,9 @@ final class StatementRun implements Supplier<Summary> {
   /** Only the first try does. */
   private boolean speculates;
 
+  /** In its latest whole run. */
+  private boolean hasReadOnlyRows;
+
   /** Null until it has lost a conflict. */
   private @Nullable CombinedRun combined;
 
@@ -62,8 +65,11 @@ final class StatementRun implements Supplier<Summary> {
     if (commit == null) {
       return run();
     }
-    if (combined != null && combined.isDue()) {
-      return combined.runAndCommit();
+    if (combined != null) {
+      if (combined.isDue()) {
+        return combined.runAndCommit();
+      }
+      combined.escalateIfLeft();
     }
     try {
       Summary summary = run();
@@ -75,12 +81,12 @@ final class StatementRun implements Supplier<Summary> {
   }
 
   /** Whether its next try, after this loss, shares a commit with the others that wait (W40). */
-  boolean tryToCombine(Conflict conflict) {
-    if (commit == null || statement.isCommand()) {
+  boolean tryToCombine(Conflict conflict, long ranNanos) {
+    if (commit == null || statement.isCommand() || !hasReadOnlyRows) {
       return false;
     }
     combined = combined == null ? new CombinedRun(attempts, this::runOn) : combined;
-    return combined.tryToJoin(conflict);
+    return combined.tryToJoin(conflict, ranNanos);
   }
 
   long combinedNanos() {
@@ -123,6 +129,7 @@ final class StatementRun implements Supplier<Summary> {
     long locksBefore = attempt.writes().lockCount();
     attempts.meter.start();
     Summary summary = attempt.run(statement, parameters, startMillis, rows);
+    hasReadOnlyRows = attempt.hasReadOnlyRows();
     if (attempt.speculation() instanceof SpeculativeWrite write) {
       if (attempts.prepareWrites(attempt)) {
         write.notePrepared(attempt.writes());

@@ -19,8 +19,10 @@ import keystone.model.KeystoneException;
 import keystone.model.change.Change;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Fiber;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Prepare;
+import keystone.wire.storage.PrepareReply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,31 +54,26 @@ final class CombinedUpdateTest {
   @Test
   void oneThatFailsOnAnothersWriteMeetsOnlyWhatHasCommitted() {
     open(0);
+    // It fails at a balance from 1 to 7, which only a statement in the group sees.
+    String failing = TILL + "SET t.n = t.n + 1 + 0 * (1 / ((t.n + 6) / 7 - 1)) RETURN t.n";
 
-    // The sixth in any order divides by zero, unless it runs after all the others.
-    List<String> outcomes =
-        all(
-            10,
-            i ->
-                start(
-                    0,
-                    i == 5
-                        ? TILL + "SET t.n = t.n + 1 + 0 * (1 / (t.n / 4 - 1)) RETURN t.n"
-                        : ADD));
+    var calls = inOneGroup(10, i -> start(1, i == 3 || i == 5 ? failing : ADD), () -> {});
 
-    assertThat(outcomes).containsExactlyInAnyOrderElementsOf(rowsOf(IntStream.rangeClosed(1, 10)));
-    assertThat(outcomes.get(5)).isEqualTo("[10]");
+    assertThat(calls.stream().map(cluster::await))
+        .containsExactlyInAnyOrderElementsOf(rowsOf(IntStream.rangeClosed(1, 10)));
   }
 
   @Test
-  void thoseThatReadMoreThanRowsTakeTheirOwnTurns() {
+  void thoseThatReadMoreThanTheirOwnRowsTakeTheirOwnTurns() {
     open(0);
     String counting =
         TILL
             + "WITH t, COUNT { (t)-->() } AS had SET t.n = t.n + 1 CREATE (t)-[:GAVE]->(:Slip) RETURN t.n - had";
+    String looking = TILL + "MATCH (p:Till {id: 1}) SET t.n = t.n + 1 + p.n RETURN p.n";
     secured.root(counting);
 
     assertThat(all(10, _ -> start(0, counting))).containsOnly("[1]");
+    assertThat(all(10, _ -> start(0, looking))).containsOnly("[0]");
   }
 
   @Test
@@ -99,32 +96,30 @@ final class CombinedUpdateTest {
   @Test
   void anUnknownOutcomeIsToldToAllAndNoneRunsAgain() {
     open(0);
-    List<CompletableFuture<String>> calls =
-        IntStream.range(0, 6).mapToObj(_ -> start(1, ADD)).toList();
-    awaitPrepareOf(6);
+    var calls = inOneGroup(6, _ -> start(1, ADD), cluster.messages::clear);
+    cluster.runUntil(() ->
+        cluster.messages.stream()
+            .anyMatch(message ->
+                message instanceof PrepareReply reply
+                    && reply.status() == PrepareReply.Status.PREPARED));
     cluster.losesTicks = true;
 
     List<String> outcomes = calls.stream().map(cluster::await).toList();
     cluster.losesTicks = false;
 
-    assertThat(outcomes).containsOnly("[1]", "OUTCOME_UNKNOWN").containsOnlyOnce("[1]");
-    assertThat(secured.root(TILL + "RETURN t.n")).isIn("[1]", "[6]");
+    assertThat(outcomes).containsOnly("OUTCOME_UNKNOWN");
+    assertThat(secured.root(TILL + "RETURN t.n")).isIn("[0]", "[6]");
   }
 
   @Test
   void oneThatIsTerminatedDuringThePrepareLeavesNoTrace() {
     open(0);
     List<Transaction> begun = new ArrayList<>();
-    List<CompletableFuture<String>> calls =
-        IntStream.range(0, 6).mapToObj(_ -> start(0, "root", Map.of(), ADD, begun::add)).toList();
-    awaitPrepareOf(6);
+    var calls =
+        inOneGroup(6, _ -> start(1, "root", Map.of(), ADD, begun::add), this::stallPrepares);
 
-    int victim = calls.get(2).isDone() ? 3 : 2;
-    cluster
-        .proxy(0)
-        .loop()
-        .execute(() ->
-            begun.get(victim).terminate(new KeystoneException(ErrorCode.TERMINATED, "Ended")));
+    terminate(1, begun.get(2));
+    cluster.losesPrepares = _ -> false;
 
     assertThat(calls.stream().map(cluster::await))
         .containsExactlyInAnyOrder("[1]", "[2]", "[3]", "[4]", "[5]", "TERMINATED");
@@ -135,14 +130,12 @@ final class CombinedUpdateTest {
   void oneThatLosesItsRightDuringThePrepareLeavesNoTrace() {
     open(0);
     clerk("ann");
-    List<CompletableFuture<String>> calls =
-        IntStream.range(0, 6)
-            .mapToObj(i -> start(0, i == 3 ? "ann" : "root", Map.of(), ADD, _ -> {}))
-            .toList();
-    cluster.losesPrepares = prepare -> sets(prepare, 6);
-    awaitPrepareOf(6);
+    var calls =
+        inOneGroup(
+            6, i -> start(1, i == 3 ? "ann" : "root", Map.of(), ADD, _ -> {}), this::stallPrepares);
 
     secured.root("REVOKE GRANT WRITE ON GRAPH * FROM ann");
+    cluster.run(1, cluster.identityOf("root"), "RETURN 1");
     cluster.losesPrepares = _ -> false;
 
     assertThat(calls.stream().map(cluster::await))
@@ -207,10 +200,7 @@ final class CombinedUpdateTest {
                   proxy == 0 ? open::add : _ -> {})));
       if (random.nextInt(12) == 0 && !open.isEmpty()) {
         Transaction victim = open.get(random.nextInt(Math.max(0, open.size() - 12), open.size()));
-        cluster
-            .proxy(0)
-            .loop()
-            .execute(() -> victim.terminate(new KeystoneException(ErrorCode.TERMINATED, "Ended")));
+        terminate(0, victim);
       }
       if (change.isDone() && random.nextInt(20) == 0) {
         change =
@@ -303,16 +293,41 @@ final class CombinedUpdateTest {
         });
   }
 
-  private void awaitPrepareOf(long balance) {
-    cluster.runUntil(() -> prepares().anyMatch(prepare -> sets(prepare, balance)));
+  /** Locks the till until all of them wait for it, and runs something just before it lets go. */
+  private List<CompletableFuture<String>> inOneGroup(
+      int count, IntFunction<CompletableFuture<String>> start, Runnable last) {
+    CompletableFuture<Void> unlock = new CompletableFuture<>();
+    CompletableFuture<Void> locked = new CompletableFuture<>();
+    var _ =
+        cluster.start(
+            0,
+            cluster.identityOf("root"),
+            TransactionOptions.DEFAULT,
+            transaction -> {
+              CalmCluster.step(transaction, TILL + "SET t.id = 0", Map.of());
+              locked.complete(null);
+              Fiber.await(unlock);
+              return true;
+            });
+    cluster.runUntil(locked::isDone);
+    List<CompletableFuture<String>> calls = IntStream.range(0, count).mapToObj(start).toList();
+    cluster.simulation.runFor(Duration.ofMillis(50));
+    assertThat(calls).noneMatch(CompletableFuture::isDone);
+    last.run();
+    unlock.complete(null);
+    return calls;
   }
 
-  private static boolean sets(Prepare prepare, long balance) {
-    return prepare.changes().stream()
-        .anyMatch(change ->
-            change instanceof Change.PatchVertex patch
-                && patch.patch().size() == 1
-                && Long.valueOf(balance).equals(patch.patch().valueAt(0)));
+  private void stallPrepares() {
+    cluster.losesPrepares = _ -> true;
+    cluster.simulation.runFor(Duration.ofMillis(30));
+  }
+
+  private void terminate(int proxy, Transaction victim) {
+    cluster
+        .proxy(proxy)
+        .loop()
+        .execute(() -> victim.terminate(new KeystoneException(ErrorCode.TERMINATED, "Ended")));
   }
 
   private Stream<Prepare> prepares() {
