@@ -325,7 +325,7 @@ public final class Run {
     repeat(proxy, 20, new Closures(client)::closeAnyLabel);
     repeat(proxy, 40, new Closures(client)::changeAKey);
     repeat(proxy, 20, new Parcels(client)::sendOne);
-    repeat(proxy, 12, () -> together(proxy, client.drawRush()));
+    repeat(proxy, 24, () -> together(proxy, client.drawRush()));
     if (feed != null) {
       startFeedClients(proxy, feed);
     }

@@ -97,18 +97,27 @@ final class CombinedUpdateTest {
   void anUnknownOutcomeIsToldToAllAndNoneRunsAgain() {
     open(0);
     var calls = inOneGroup(6, _ -> start(1, ADD), cluster.messages::clear);
-    cluster.runUntil(() ->
-        cluster.messages.stream()
-            .anyMatch(message ->
-                message instanceof PrepareReply reply
-                    && reply.status() == PrepareReply.Status.PREPARED));
-    cluster.losesTicks = true;
+    stallCommit();
 
     List<String> outcomes = calls.stream().map(cluster::await).toList();
     cluster.losesTicks = false;
 
     assertThat(outcomes).containsOnly("OUTCOME_UNKNOWN");
     assertThat(secured.root(TILL + "RETURN t.n")).isIn("[0]", "[6]");
+  }
+
+  @Test
+  void noneCanBeTerminatedWhileTheDirectoryDecides() {
+    open(0);
+    List<Transaction> begun = new ArrayList<>();
+    var calls = inOneGroup(6, _ -> start(1, "root", Map.of(), ADD, begun::add), cluster.messages::clear);
+    stallCommit();
+
+    terminate(1, begun.get(2));
+    cluster.losesTicks = false;
+
+    assertThat(calls.stream().map(cluster::await))
+        .containsExactlyInAnyOrderElementsOf(rowsOf(IntStream.rangeClosed(1, 6)));
   }
 
   @Test
@@ -316,6 +325,16 @@ final class CombinedUpdateTest {
     last.run();
     unlock.complete(null);
     return calls;
+  }
+
+  private void stallCommit() {
+    cluster.runUntil(() ->
+        cluster.messages.stream()
+            .anyMatch(message ->
+                message instanceof PrepareReply reply
+                    && reply.status() == PrepareReply.Status.PREPARED));
+    cluster.losesTicks = true;
+    cluster.simulation.runFor(Duration.ofMillis(20));
   }
 
   private void stallPrepares() {
