@@ -11,11 +11,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
@@ -110,7 +112,8 @@ final class CombinedUpdateTest {
   void noneCanBeTerminatedWhileTheDirectoryDecides() {
     open(0);
     List<Transaction> begun = new ArrayList<>();
-    var calls = inOneGroup(6, _ -> start(1, "root", Map.of(), ADD, begun::add), cluster.messages::clear);
+    var calls =
+        inOneGroup(6, _ -> start(1, "root", Map.of(), ADD, begun::add), cluster.messages::clear);
     stallCommit();
 
     terminate(1, begun.get(2));
@@ -252,7 +255,79 @@ final class CombinedUpdateTest {
       balance = fields[3];
     }
     assertThat(secured.root(TILL + "RETURN t.n")).isEqualTo("[" + balance + "]");
-    assertThat(commits()).isLessThan(told.size());
+    assertThat(prepares().flatMap(CombinedUpdateTest::spareIds))
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(prepares().map(Prepare::id).toList());
+  }
+
+  /** In a group the proxy answers the fetches, and alone a storage node does. */
+  @Test
+  void aGroupGivesWhatItsStatementsGiveOneByOne() {
+    List<String> values =
+        List.of(
+            "null",
+            "1",
+            "1.0",
+            "2.5",
+            "0.0 / 0.0",
+            "'a'",
+            "'ab'",
+            "true",
+            "[1, 2]",
+            "date('2020-01-01')",
+            "point({x: 1, y: 2})");
+    List<String> tests =
+        List.of(
+            "p.v = %s",
+            "p.v <> %s",
+            "p.v < %s",
+            "p.v >= %s",
+            "p.v IN [%s, 1]",
+            "p.v STARTS WITH 'a'",
+            "p.v IS NULL",
+            "p.v IS NOT NULL",
+            "p.id <= %s",
+            "p:Open",
+            "NOT p:Open");
+    List<String> writes =
+        List.of(
+            "SET t.v = %s",
+            "SET t.v = %s",
+            "SET t += {v: %s, w: t.v}",
+            "SET t = {id: 0, n: t.n, w: %s}",
+            "REMOVE t.w",
+            "SET t:Open",
+            "REMOVE t:Open");
+    List<String> results = List.of("p.v", "p.id, p.w", "labels(p)", "size(keys(p))", "p IS NULL");
+    Random random = new Random(1);
+    Function<List<String>, String> any = list -> list.get(random.nextInt(list.size()));
+    List<String> statements =
+        Stream.generate(() ->
+                (TILL + "SET t.n = t.n + 1 " + any.apply(writes).replace("%s", any.apply(values)))
+                    + (" WITH t OPTIONAL MATCH (p:Till {id: 0}) WHERE "
+                        + any.apply(tests).replace("%s", any.apply(values)))
+                    + (" RETURN t.n, " + any.apply(results)))
+            .limit(200)
+            .toList();
+    open(0);
+    secured.root("MATCH (t:Till {id: 1}) SET t:Open, t.v = 1, t.w = 1");
+    cluster.messages.clear();
+
+    List<String> together = all(statements.size(), i -> start(0, statements.get(i)));
+    assertThat(commits()).isLessThan(statements.size() / 4);
+
+    secured.root(TILL + "SET t = {id: 0, n: 0} REMOVE t:Open");
+    for (int n = 1; n <= statements.size(); n++) {
+      String start = "[" + n + ",";
+      int at =
+          IntStream.range(0, together.size())
+              .filter(i -> together.get(i).startsWith(start))
+              .findFirst()
+              .orElseThrow();
+      assertThat(together.get(at))
+          .as(statements.get(at))
+          .isEqualTo(secured.root(statements.get(at)));
+    }
   }
 
   private void open(int balance) {
@@ -351,6 +426,15 @@ final class CombinedUpdateTest {
 
   private Stream<Prepare> prepares() {
     return cluster.messages.stream().filter(Prepare.class::isInstance).map(Prepare.class::cast);
+  }
+
+  private static Stream<TransactionId> spareIds(Prepare prepare) {
+    return prepare.changes().stream()
+        .flatMap(change ->
+            Stream.ofNullable(
+                change instanceof Change.Capture capture ? capture.statement() : null))
+        .filter(statement -> statement.number() > 0)
+        .map(statement -> statement.idIn(prepare.id()));
   }
 
   private long commits() {
