@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -245,11 +246,12 @@ final class CombinedUpdateTest {
         secured.root(
             events
                 + "WHERE event.eventType = 'n' RETURN metadata.executingUser, metadata.txMetadata.idempotencyKey, event.state.before.properties.n, event.state.after.properties.n");
-    assertThat(updates.split("(?<=])")).containsExactlyInAnyOrderElementsOf(told);
+    List<String> inOrder = Pattern.compile("(?<=])").splitAsStream(updates).toList();
+    assertThat(inOrder).containsExactlyInAnyOrderElementsOf(told);
     assertThat(secured.root(events + "WITH txId, count(*) AS events RETURN events, count(*)"))
         .isEqualTo("[2, " + told.size() + "]");
     String balance = "20";
-    for (String update : updates.split("(?<=])")) {
+    for (String update : inOrder) {
       String[] fields = update.replace("]", "").split(", ", -1);
       assertThat(fields[2]).isEqualTo(balance);
       balance = fields[3];
