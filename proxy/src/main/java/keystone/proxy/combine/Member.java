@@ -67,8 +67,13 @@ public final class Member {
       lifeline.awaitCluster(
           Stage.CONTENTION, () -> order != null, "other transactions that change the same data");
       while (true) {
-        // From here on the group's patience counts, since only it can tell the outcome.
-        lifeline.await(Stage.CONTENTION, () -> order != null);
+        // From here on the group's patience counts, since only it can tell the outcome. It is still
+        // a
+        // wait for the cluster, so that the connection stays on the busy loops, whose groups are
+        // few.
+        if (!lifeline.tryAwaitCluster(Stage.CONTENTION, () -> order != null)) {
+          continue;
+        }
         Order taken = requireNonNull(order);
         order = null;
         switch (taken) {

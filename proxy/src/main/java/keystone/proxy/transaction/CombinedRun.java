@@ -17,7 +17,6 @@ import keystone.proxy.retry.Conflict;
 import keystone.proxy.retry.Unconfirmed;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Summary;
-import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** The tries of an auto-commit write, once it has lost a row and may share a commit (W40). */
@@ -38,7 +37,6 @@ final class CombinedRun implements Member.Work {
 
   private @Nullable Summary summary;
   private boolean hasWritten;
-  private long spentNanos;
 
   CombinedRun(AttemptSeries attempts, Function<Attempt, Summary> statement) {
     this.attempts = attempts;
@@ -68,10 +66,6 @@ final class CombinedRun implements Member.Work {
     }
   }
 
-  long spentNanos() {
-    return spentNanos;
-  }
-
   /** Makes one try, with its commit. */
   Summary runAndCommit() {
     Loss loss = requireNonNull(lost);
@@ -79,10 +73,7 @@ final class CombinedRun implements Member.Work {
     joinsLeft--;
     Member member = new Member(attempts.lifeline, expected, this);
     String team = attempts.client.identity().team();
-    Loop loop = attempts.lifeline.loop();
-    long joinedNanos = loop.nowNanos();
     Ending ending = attempts.combiner().join(loss.conflict.element(), team, member);
-    spentNanos += loop.nowNanos() - joinedNanos;
     switch (ending) {
       case Ending.Done(long version) -> attempts.noteVersion(version);
       case Ending.Failed(RuntimeException failure) -> throw failure;

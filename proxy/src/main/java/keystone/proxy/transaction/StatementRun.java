@@ -89,10 +89,6 @@ final class StatementRun implements Supplier<Summary> {
     return combined.tryToJoin(conflict, ranNanos);
   }
 
-  long combinedNanos() {
-    return combined == null ? 0 : combined.spentNanos();
-  }
-
   private Summary run() {
     Speculation speculation = speculates ? attempts.speculate(writes) : null;
     speculates = false;
