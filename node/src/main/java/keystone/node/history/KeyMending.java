@@ -68,6 +68,8 @@ final class KeyMending {
         if (lost.hold(record)) {
           store(record);
         }
+      } else if (change instanceof Change.Capture) {
+        share = null;
       } else if (change instanceof Change.PutVertex put && UsedKeys.storesRecord(put)) {
         revokeIfLost(put.vertex(), KeyUse.of(put.properties()));
       } else if (share != null

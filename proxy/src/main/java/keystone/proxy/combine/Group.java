@@ -61,6 +61,9 @@ final class Group {
   /** In the order in which they run. */
   private final List<Member> members = new ArrayList<>();
 
+  /** Until a departure costs it a try. Newcomers that give up could cost it every later one too. */
+  private boolean isOpen = true;
+
   /** When its latest try began. */
   private long triedNanos;
 
@@ -137,7 +140,7 @@ final class Group {
   private long tryOnce() {
     members.removeIf(Member::hasLeft);
     // Before the version is asked for, which must hold all that was acknowledged before they began.
-    while (members.size() < MOST_MEMBERS && !line.isEmpty()) {
+    while (isOpen && members.size() < MOST_MEMBERS && !line.isEmpty()) {
       members.add(line.remove());
     }
     if (members.isEmpty()) {
@@ -246,6 +249,7 @@ final class Group {
   /** Later members have built on the writes of one that has left, so they all run again. */
   private void requireAllPresent() {
     if (members.stream().anyMatch(Member::hasLeft)) {
+      isOpen = false;
       throw new Conflict(element, List.of());
     }
   }

@@ -7,12 +7,23 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import keystone.model.change.Change;
 import keystone.model.change.RowChanges;
+import keystone.model.change.UsedKeys;
 
 /**
  * What each partition is sent of a group. It stores one change for each row, as it does for any
  * transaction. A statement's own changes of rows go only to the feed, inside its capture (D20).
  */
 final class GroupShares {
+  /**
+   * Where a statement's changes go in a share. A rebuild gives an edge to the witnesses that came
+   * last before it, unless a capture lies between (Q6), so no edge may follow another's witness.
+   */
+  private enum Place {
+    CAPTURED_OR_WITHOUT_WITNESS,
+    WITNESS_WITH_EDGES,
+    WITNESS_ALONE
+  }
+
   private GroupShares() {}
 
   /** Takes the layers in the order in which they ran, and the net change of each row. */
@@ -22,15 +33,27 @@ final class GroupShares {
     for (Change row : rows) {
       shareOf(row.vertex().partition(partitionCount), shares).add(row);
     }
-    for (int i = 0; i < layers.size(); i++) {
-      int number = i;
-      layers
-          .get(i)
-          .shares()
-          .forEach((partition, own) -> add(number, own, shareOf(partition, shares)));
+    for (Place place : Place.values()) {
+      for (int number = 0; number < layers.size(); number++) {
+        for (var own : layers.get(number).shares().entrySet()) {
+          if (placeOf(own.getValue()) == place) {
+            add(number, own.getValue(), shareOf(own.getKey(), shares));
+          }
+        }
+      }
     }
     shares.values().forEach(GroupShares::beginWithCapture);
     return shares;
+  }
+
+  private static Place placeOf(List<Change> own) {
+    // A capture comes first, or else a witness does.
+    if (UsedKeys.witnessedBy(own.getFirst()) == null) {
+      return Place.CAPTURED_OR_WITHOUT_WITNESS;
+    }
+    return own.stream().anyMatch(Change.EdgeChange.class::isInstance)
+        ? Place.WITNESS_WITH_EDGES
+        : Place.WITNESS_ALONE;
   }
 
   private static void add(int number, List<Change> own, List<Change> share) {

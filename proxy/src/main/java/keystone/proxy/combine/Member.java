@@ -67,10 +67,8 @@ public final class Member {
       lifeline.awaitCluster(
           Stage.CONTENTION, () -> order != null, "other transactions that change the same data");
       while (true) {
-        // From here on the group's patience counts, since only it can tell the outcome. It is still
-        // a
-        // wait for the cluster, so that the connection stays on the busy loops, whose groups are
-        // few.
+        // From here on the group's patience counts, since only it can tell the outcome. As a wait
+        // for the cluster, it keeps the connection on the busy loops, whose groups are few.
         if (!lifeline.tryAwaitCluster(Stage.CONTENTION, () -> order != null)) {
           continue;
         }

@@ -140,6 +140,26 @@ final class CombinedUpdateTest {
   }
 
   @Test
+  void aStreamOfThoseThatGiveUpDoesNotStarveTheOthers() {
+    open(0);
+    Random random = new Random(1);
+    List<Transaction> impatient = new ArrayList<>();
+    List<CompletableFuture<String>> patient = new ArrayList<>();
+
+    for (int i = 0; i < 600; i++) {
+      var _ = start(1, "root", Map.of(), ADD, impatient::add);
+      if (i % 10 == 0 && i < 300) {
+        patient.add(start(1, ADD));
+      }
+      cluster.simulation.runFor(HOP);
+      // At any age, so that some go during each prepare.
+      terminate(1, impatient.get(Math.max(0, impatient.size() - 1 - random.nextInt(40))));
+    }
+
+    assertThat(patient).allMatch(call -> call.getNow("").startsWith("["));
+  }
+
+  @Test
   void oneThatLosesItsRightDuringThePrepareLeavesNoTrace() {
     open(0);
     clerk("ann");
@@ -263,8 +283,9 @@ final class CombinedUpdateTest {
   }
 
   /** In a group the proxy answers the fetches, and alone a storage node does. */
-  @Test
-  void aGroupGivesWhatItsStatementsGiveOneByOne() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aGroupGivesWhatItsStatementsGiveOneByOne(long seed) {
     List<String> values =
         List.of(
             "null",
@@ -301,21 +322,36 @@ final class CombinedUpdateTest {
             "SET t:Open",
             "REMOVE t:Open");
     List<String> results = List.of("p.v", "p.id, p.w", "labels(p)", "size(keys(p))", "p IS NULL");
-    Random random = new Random(1);
+    // The test comes after the statement's own writes, or before them, or is only counted.
+    List<String> forms =
+        List.of(
+            "SET t.n = t.n + 1 WRITE WITH t OPTIONAL MATCH (p:Till {id: 0}) WHERE TEST RETURN t.n, RESULT",
+            "OPTIONAL MATCH (p:Till {id: 0}) WHERE TEST WITH t, [RESULT] AS saw SET t.n = t.n + 1 WRITE RETURN t.n, saw",
+            "WITH t, COUNT { MATCH (p:Till {id: 0}) WHERE TEST } AS saw SET t.n = t.n + 1 WRITE RETURN t.n, saw");
+    Random random = new Random(seed);
     Function<List<String>, String> any = list -> list.get(random.nextInt(list.size()));
     List<String> statements =
         Stream.generate(() ->
-                (TILL + "SET t.n = t.n + 1 " + any.apply(writes).replace("%s", any.apply(values)))
-                    + (" WITH t OPTIONAL MATCH (p:Till {id: 0}) WHERE "
-                        + any.apply(tests).replace("%s", any.apply(values)))
-                    + (" RETURN t.n, " + any.apply(results)))
+                TILL
+                    + any.apply(forms)
+                        .replace("WRITE", any.apply(writes).replace("%s", any.apply(values)))
+                        .replace("TEST", any.apply(tests).replace("%s", any.apply(values)))
+                        .replace("RESULT", any.apply(results)))
             .limit(200)
             .toList();
+    // What bob may read depends on a label that the statements set and remove.
+    List<String> users =
+        statements.stream()
+            .map(text -> text.contains("SET t = ") || random.nextBoolean() ? "root" : "bob")
+            .toList();
+    clerk("bob");
+    secured.root("DENY READ {w} ON GRAPH * NODES Open TO bob");
     open(0);
     secured.root("MATCH (t:Till {id: 1}) SET t:Open, t.v = 1, t.w = 1");
     cluster.messages.clear();
 
-    List<String> together = all(statements.size(), i -> start(0, statements.get(i)));
+    List<String> together =
+        all(statements.size(), i -> start(0, users.get(i), Map.of(), statements.get(i), _ -> {}));
     assertThat(commits()).isLessThan(statements.size() / 4);
 
     secured.root(TILL + "SET t = {id: 0, n: 0} REMOVE t:Open");
@@ -328,7 +364,7 @@ final class CombinedUpdateTest {
               .orElseThrow();
       assertThat(together.get(at))
           .as(statements.get(at))
-          .isEqualTo(secured.root(statements.get(at)));
+          .isEqualTo(secured.as(users.get(at), statements.get(at)));
     }
   }
 
