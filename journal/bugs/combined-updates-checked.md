@@ -25,11 +25,13 @@ storage node and the directory's leader were killed.
 
 In all four runs each answer matched its own event, each refusal had none, and no key was applied twice. Each event began where the last had ended, and the copy made from the feed equalled the graph. Returned edges were found by their ids.
 
-- **Seed 25 does not hang.** It passed in 129 s on a crowded core.
+Another run deleted the busy vertex and made it again five times, under 48 clients, with values of 150 KB and some slow statements. Each life's count equalled its edges, its answers and its events.
+
+- **Seed 25 does not hang.** It passed in 129 s on a crowded core. Seeds 7001 to 7040 passed with the fixes.
 - **`SharedRows` has no comparisons of its own.** It calls `Comparison.test`, as a node does for a changed row, and only the loops over filters and columns are written again. The test against statements run one by one now has three seeds,
   tests before the statement's own writes, counts, and a user whose rights depend on a label that the statements change.
 - **A write that meets nobody** never reaches this code, by reading: `CombinedRun` is made at the first lost conflict.
 
 ## Not tried
 
-Deleting the busy vertex on real processes, quotas, audit rules, a group that needs several rounds, and a member that runs for over 500 ms. A row that passes the limit on size only between two members of a group is not refused, since nodes see the sum.
+Quotas, audit rules, and a rebuild on real processes. The last run was meant to give groups of several rounds, and members that run for over 500 ms, but nothing counted them. A row that passes the limit on size only between two members of a group is not refused, since nodes see the sum.
