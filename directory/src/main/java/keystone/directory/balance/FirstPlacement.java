@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class FirstPlacement {
         fewPeersAnyway ? partitions : nodes % copies == 0 ? SETS_PER_NODE * nodes / copies : nodes;
     ArrayDeque<List<Integer>> sets = new ArrayDeque<>();
     List<List<Integer>> all = new ArrayList<>();
+    Map<List<Integer>, Integer> successions = new HashMap<>();
     while (all.size() < partitions) {
       // Loads may drift apart a little, until the last partitions have to even them out.
       int slack = Math.min(MOST_SLACK, (partitions - all.size()) / nodes);
@@ -45,7 +48,7 @@ final class FirstPlacement {
       }
       sets.add(set);
       set.forEach(node -> loads.add(node, 1));
-      all.add(withPrimaryFirst(set, loads, random));
+      all.add(spreadSuccessors(withPrimaryFirst(set, loads, random), successions));
     }
     return all;
   }
@@ -67,6 +70,23 @@ final class FirstPlacement {
     NodeLoads.Tally rival =
         loads.bestBeside(set.stream().filter(other -> other != node).toList(), -1);
     return loads.of(node).load <= requireNonNull(rival).load + slack;
+  }
+
+  /**
+   * Puts the backup second that follows this primary least often, so that all share its failure.
+   */
+  private static List<Integer> spreadSuccessors(
+      List<Integer> targets, Map<List<Integer>, Integer> successions) {
+    if (targets.size() > 1) {
+      int primary = targets.getFirst();
+      Integer successor =
+          Collections.min(
+              targets.subList(1, targets.size()),
+              Comparator.comparingInt(node -> successions.getOrDefault(List.of(primary, node), 0)));
+      Collections.swap(targets, 1, targets.indexOf(successor));
+      successions.merge(List.of(primary, successor), 1, Integer::sum);
+    }
+    return targets;
   }
 
   private static List<Integer> withPrimaryFirst(

@@ -5,14 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class FirstPlacementTest {
+  @Test
+  void aNodesPartitionsHaveItsPeersAsSuccessorsAlike() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<NodeLoads.Tally> tallies =
+        IntStream.range(0, 4).mapToObj(node -> new NodeLoads.Tally(node, "", true)).toList();
+
+    Map<List<Integer>, Long> successions =
+        FirstPlacement.of(192, new NodeLoads(tallies, random), random).stream()
+            .collect(Collectors.groupingBy(all -> all.subList(0, 2), Collectors.counting()));
+
+    assertThat(successions.values()).hasSize(12).allMatch(count -> count >= 14 && count <= 18);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "3, 1, 1024, 2",
