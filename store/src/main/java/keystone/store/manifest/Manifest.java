@@ -138,6 +138,18 @@ public record Manifest(
         history);
   }
 
+  /**
+   * An equal manifest, which has an earlier one's very references wherever they are unchanged. A
+   * reference is dozens of objects, and the collector would move each new copy of them.
+   */
+  public Manifest sharing(Manifest earlier) {
+    Map<String, SegmentRef> known = HashMap.newHashMap(earlier.segments.size());
+    earlier.segments.forEach(ref -> known.put(ref.name(), ref));
+    List<SegmentRef> shared = new ArrayList<>(segments);
+    shared.replaceAll(ref -> ref.equals(known.get(ref.name())) ? known.get(ref.name()) : ref);
+    return new Manifest(version, List.copyOf(shared), pinned, retired, history);
+  }
+
   public Manifest with(KeptHistory other) {
     return new Manifest(version, segments, pinned, retired, other);
   }

@@ -1,6 +1,8 @@
 package keystone.store.manifest;
 
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimePoint;
@@ -16,16 +18,11 @@ import keystone.model.io.ByteWriter;
  *     between each two
  */
 public record TimeSpread(
-    int type,
-    TimeKind kind,
-    long rows,
-    TimePoint earliest,
-    TimePoint latest,
-    List<Long> quantiles) {
+    int type, TimeKind kind, long rows, TimePoint earliest, TimePoint latest, LongList quantiles) {
   private static final TimeKind[] KINDS = TimeKind.values();
 
   public long median() {
-    return quantiles.get(quantiles.size() / 2);
+    return quantiles.getLong(quantiles.size() / 2);
   }
 
   /** About how many rows have expired. It is 0 or all only if that is exactly so. */
@@ -38,12 +35,12 @@ public record TimeSpread(
       return rows;
     }
     int above = 1;
-    while (quantiles.get(above) < cutoff.whole()) {
+    while (quantiles.getLong(above) < cutoff.whole()) {
       above++;
     }
-    double low = (double) quantiles.get(above - 1);
+    double low = (double) quantiles.getLong(above - 1);
     double within =
-        ((double) cutoff.whole() - low) / Math.max(1, (double) quantiles.get(above) - low);
+        ((double) cutoff.whole() - low) / Math.max(1, (double) quantiles.getLong(above) - low);
     double share = (above - 1 + within) / (quantiles.size() - 1);
     return Math.clamp((long) (share * (double) rows), 1, rows - 1);
   }
@@ -55,7 +52,13 @@ public record TimeSpread(
         in.readVarLong(),
         TimePoint.read(in),
         TimePoint.read(in),
-        in.readList(ByteReader::readVarLong));
+        readQuantiles(in));
+  }
+
+  private static LongList readQuantiles(ByteReader in) {
+    long[] quantiles = new long[in.readCount()];
+    Arrays.setAll(quantiles, _ -> in.readVarLong());
+    return new LongImmutableList(quantiles);
   }
 
   /** Passes over one from before version 4 of a reference, which left some kinds out. */
@@ -72,6 +75,7 @@ public record TimeSpread(
     out.writeVarLong(rows);
     earliest.write(out);
     latest.write(out);
-    out.writeList(quantiles, (time, to) -> to.writeVarLong(time));
+    out.writeVarInt(quantiles.size());
+    quantiles.forEach(out::writeVarLong);
   }
 }

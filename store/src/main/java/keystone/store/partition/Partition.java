@@ -290,12 +290,12 @@ public final class Partition implements AutoCloseable {
     MemoryTable memory =
         next.version() == manifest.version() ? view.memory() : above(next.version());
     claimedByFlush = next.version() == manifest.version() ? claimedByFlush : null;
-    manifest = next;
+    manifest = next.sharing(manifest);
     // First, so that a reader who finds the view too new finds these.
-    pinned.install(next);
+    pinned.install(manifest);
     publish(
         memory,
-        next.segments().stream().map(ref -> layerOf(ref, null)).toList(),
+        manifest.segments().stream().map(ref -> layerOf(ref, null)).toList(),
         view.imports().stream().filter(layer -> !isCommittedBy(next.version(), layer)).toList());
   }
 

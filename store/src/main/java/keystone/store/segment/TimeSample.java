@@ -1,8 +1,7 @@
 package keystone.store.segment;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import keystone.model.VertexHash;
 import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimePoint;
@@ -56,11 +55,11 @@ final class TimeSample {
 
   TimeSpread spread() {
     kept.unstableSort(null);
-    List<Long> quantiles = new ArrayList<>(List.of(earliest.whole()));
+    LongArrayList quantiles = LongArrayList.of(earliest.whole());
     for (int step = 1; step < STEPS; step++) {
       quantiles.add(kept.getLong(step * kept.size() / STEPS));
     }
     quantiles.add(latest.whole());
-    return new TimeSpread(type, kind, count, earliest, latest, List.copyOf(quantiles));
+    return new TimeSpread(type, kind, count, earliest, latest, new LongImmutableList(quantiles));
   }
 }
