@@ -25,10 +25,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  /** Bodies cross the capped link in slices, so that a large one does not hold up small ones. */
-  private static final int SLICE_BYTES = 64 << 10;
-
-  /** An upload that is this far ahead of the link is read no further, for the same reason. */
+  /** An upload that is this far ahead of the link is read no further, so that others get a turn. */
   private static final long MAX_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Operations operations;
@@ -132,7 +129,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void sendFrom(ChannelHandlerContext context, Reply.FileRange range, long sentBytes) {
-    int bytes = (int) Math.min(SLICE_BYTES, range.length() - sentBytes);
+    int bytes = (int) Math.min(faults.sliceBytes(), range.length() - sentBytes);
     after(context, faults.reserveNanos(bytes), () -> sendSlice(context, range, sentBytes, bytes));
   }
 
