@@ -2,6 +2,7 @@ package keystone.bulk;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import keystone.blob.BlobStore;
@@ -51,6 +52,9 @@ public interface ImportTarget {
 
   /** The rows whose vertices exist now. */
   BitSet existing(VertexColumn vertices);
+
+  /** The vertex that owns each of these entries of unique constraints, if any does now. */
+  Map<VertexId, VertexId> ownersOf(List<VertexId> entries);
 
   /**
    * Closes the labels and types to everyone else's writes, and returns the catalog as of then.

@@ -30,6 +30,7 @@ import keystone.model.catalog.Slices;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
@@ -162,6 +163,23 @@ public final class MemoryCluster implements ImportTarget {
   }
 
   @Override
+  public synchronized Map<VertexId, VertexId> ownersOf(List<VertexId> entries) {
+    Map<VertexId, VertexId> owners = new TreeMap<>();
+    ReadSpec fetch =
+        new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
+    for (Rows rows : read(fetch, VertexColumn.of(entries.toArray(VertexId[]::new)))) {
+      for (int group = 0; group < rows.groupCount(); group++) {
+        PropertyMap row = rows.wholeRows().get(rows.start(group));
+        owners.put(
+            entries.get(rows.input(group)),
+            UniqueEntries.ownerOf(
+                row.get(UniqueEntries.OWNER_LABEL), row.get(UniqueEntries.OWNER_KEY)));
+      }
+    }
+    return owners;
+  }
+
+  @Override
   public synchronized Catalog fence(int[] labels, int[] types) {
     beforeFence.run();
     fencedLabels = labels;
@@ -216,6 +234,34 @@ public final class MemoryCluster implements ImportTarget {
     lines.addAll(outgoing.values());
     lines.sort(null);
     return lines;
+  }
+
+  /** Each edge as the values that its ends have of a property. */
+  synchronized List<String> endsOfEdges(String property) {
+    Map<VertexId, String> values = new TreeMap<>();
+    for (Rows rows : scan(ANY)) {
+      for (int row = 0; row < rows.size(); row++) {
+        values.put(
+            rows.vertices().get(row),
+            literal(rows.wholeRows().get(row).get(catalog.properties().token(property))));
+      }
+    }
+    VertexColumn starts = VertexColumn.of(values.keySet().toArray(VertexId[]::new));
+    ReadSpec expand =
+        new ReadSpec.Expand(
+            true, false, new int[0], ANY, List.of(), null, null, Limit.NONE, Projection.EVERYTHING);
+    List<String> edges = new ArrayList<>();
+    for (Rows rows : read(expand, starts)) {
+      for (int group = 0; group < rows.groupCount(); group++) {
+        for (int row = rows.start(group); row < rows.end(group); row++) {
+          edges.add(
+              values.get(starts.get(rows.input(group)))
+                  + "->"
+                  + values.get(rows.vertices().get(row)));
+        }
+      }
+    }
+    return edges;
   }
 
   /** Gives an empty label a unique constraint beside its key. */

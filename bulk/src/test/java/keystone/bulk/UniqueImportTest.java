@@ -39,6 +39,58 @@ class UniqueImportTest extends ImportFixture {
     assertThat(cluster.graph()).hasSize(3_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aUniqueConstraintDoesInPlaceOfAKey(int processes) throws IOException {
+    parts = processes;
+    cluster.declareUnique("P", "id");
+    nodes("P=" + file("first.csv", "id,name\n1,a\n2,b\n,guest\n"));
+    load();
+    nodes("P=" + file("second.csv", "id,name\n3,c\n"));
+    edges("E:P:P=" + file("mixed.csv", "from,to,n\n1,3,13\n"));
+    load();
+    edges("E:P:P=" + file("stored.csv", "from,to,n\n3,2,32\n"));
+    load();
+
+    assertThat(cluster.catalog().keys()).isEmpty();
+    assertThat(cluster.entryCount()).isEqualTo(3);
+    assertThat(cluster.graph()).contains("P(){id=1, name='a'}", "P(){name='guest'}");
+    assertThat(cluster.endsOfEdges("id")).containsExactlyInAnyOrder("1->3", "3->2");
+
+    nodes("P=" + file("again.csv", "id,name\n2,x\n"));
+    assertRefusal().contains("is already in the cluster");
+    edges("E:P:P=" + file("dangling.csv", "from,to\n1,4\n"));
+    assertRefusal().contains("there is no 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void endsAreFoundByAnyUniqueProperty(int processes) throws IOException {
+    parts = processes;
+    cluster.declareUnique("P", "mail");
+    nodes("P=" + file("first.csv", "id,mail\n1,a@x\n2,b@x\n"));
+    load();
+    nodes("P=" + file("second.csv", "id,mail\n3,c@x\n"));
+    edges("E:P@mail:P@mail=" + file("mails.csv", "from,to\na@x,c@x\n"));
+    edges("E:P@mail.payer:P@id.payee=" + file("mixed.csv", "payer,payee\nb@x,3\n"));
+    edges("E=" + file("admin.csv", ":START_ID(P),:END_ID(P@mail)\n3,b@x\n"));
+    load();
+
+    assertThat(cluster.graph())
+        .contains("P(id=1)-E->P(id=3)", "P(id=2)-E->P(id=3)", "P(id=3)-E->P(id=2)");
+    edges("E:P@name:P=" + file("other.csv", "from,to\na,1\n"));
+    assertRefusal().contains("such a unique constraint");
+  }
+
+  @Test
+  void anEndThatCouldBeEitherOfTwoValuesIsRefused() throws IOException {
+    cluster.declareUnique("P", "code");
+    nodes("P=" + file("codes.csv", "id,code:long,code:string\n1,7,\n2,,7\n"));
+    load();
+    edges("E:P@code:P=" + file("edges.csv", "from,to\n7,1\n"));
+    assertRefusal().contains("the number or the text");
+  }
+
   @Test
   void aListRepeatsAByteArrayThatEqualsIt() throws IOException {
     cluster.declareUnique("P", "code");

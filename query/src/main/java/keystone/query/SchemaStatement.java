@@ -39,7 +39,7 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
         Map.of(counter, 1L), null, null, List.of(), noticeOfKey(graph.draftCatalog()));
   }
 
-  /** IS UNIQUE asks for less than a key gives. */
+  /** IS UNIQUE did not ask for a key. */
   private @Nullable String noticeOfKey(Catalog catalog) {
     if (!(command instanceof SchemaCommand.CreateConstraint made)
         || !made.mayBeKey()
@@ -50,8 +50,8 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
     return catalog.keyProperty(catalog.labels().token(made.label()))
             != catalog.properties().token(property)
         ? null
-        : ("`%s` is now the key of `%s`: every such node must have it, as an integer or a string, and cannot change it."
-                + " To make it only unique, drop the constraint and create it with OPTIONS {key: false}.")
+        : ("`%s` is now the key of `%s`, and so is part of each such node's id. The first write that changes it or leaves it out"
+                + " waits until the label has been rebuilt without a key. Say IS KEY to refuse such writes, or OPTIONS {key: false} to have no key.")
             .formatted(property, made.label());
   }
 }

@@ -28,6 +28,7 @@ import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
 import keystone.sim.workload.Closures;
 import keystone.sim.workload.FeedFollower;
+import keystone.sim.workload.Handles;
 import keystone.sim.workload.History;
 import keystone.sim.workload.Migrations;
 import keystone.sim.workload.Parcels;
@@ -165,6 +166,7 @@ public final class Run {
     demand(
         "dropped entries are deleted",
         () -> observer.image().catalog().uniques().stream().allMatch(Unique::isReady));
+    demandOfAClient("released keys are checked", client -> new Handles(client).checkAll());
     recover();
     // With each node away in turn, the other replicas must have everything too.
     for (Machine node : nodesToRoll()) {
@@ -324,6 +326,7 @@ public final class Run {
     repeat(proxy, 20, () -> new Migrations(client).migrate());
     repeat(proxy, 20, new Closures(client)::closeAnyLabel);
     repeat(proxy, 40, new Closures(client)::changeAKey);
+    repeat(proxy, 2, new Handles(client)::doAnything);
     repeat(proxy, 20, new Parcels(client)::sendOne);
     repeat(proxy, 24, () -> together(proxy, client.drawRush()));
     if (feed != null) {

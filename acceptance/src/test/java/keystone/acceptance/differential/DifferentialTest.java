@@ -46,7 +46,6 @@ class DifferentialTest {
   @Test
   void uniqueConstraintsAgreeWithNeo4j() throws IOException {
     try (Servers servers = Servers.start()) {
-      servers.onBoth("CREATE CONSTRAINT FOR (v:P) REQUIRE v.id IS UNIQUE");
       for (long seed = first; seed < first + seeds; seed++) {
         assertThat(new UniqueCampaign(servers, seed).run()).as("seed %d", seed).isEmpty();
       }

@@ -13,7 +13,7 @@ import keystone.acceptance.Servers;
 final class UniqueCampaign {
   static final int STATEMENTS_PER_SEED = 300;
 
-  /** P has a key. Q has none, and is also a second label. */
+  /** P and K start with keys. Q has none, and is also a second label. */
   private static final List<String> CONSTRAINTS =
       List.of(
           "p_x IF NOT EXISTS FOR (v:P) REQUIRE v.x IS UNIQUE",
@@ -62,9 +62,25 @@ final class UniqueCampaign {
           "MATCH (v {u: @}) DELETE v",
           "UNWIND [?, ?] AS x MATCH (v:P {x: x}) CALL (v) { MATCH (v:P) DELETE v } IN TRANSACTIONS OF 1 ROW");
 
+  /** Each of these releases a key, if that still stands. They begin halfway. */
+  private static final List<String> AGAINST_KEYS =
+      List.of(
+          "MATCH (v:P {id: @}) SET v.id = @",
+          "MATCH (v:P {id: @}) SET v.id = ?",
+          "MATCH (v:P {id: @}) REMOVE v.id",
+          "MATCH (v:P {id: @}) SET v = {u: v.u}",
+          "CREATE (:P {u: #, x: ?})",
+          "MERGE (v:P {id: ?}) ON CREATE SET v.u = # RETURN v.u",
+          "CREATE (:K {id: @, u: #})",
+          "CREATE (:K:P {id: @, u: #})",
+          "MATCH (v {u: @}) SET v:K",
+          "MATCH (v:P {id: @}) SET v:K REMOVE v:P");
+
   private static final List<String> READS =
       List.of(
           "MATCH (v:P {x: ?}) RETURN v.u",
+          "MATCH (v:P|K) WHERE v.id IN [@, @, ?] RETURN v.u",
+          "MATCH (v:P) WHERE v.id > @ RETURN v.id ORDER BY v.id LIMIT 3",
           "MATCH (v:P) WHERE v.x IN [?, ?, ?, null] RETURN v.u",
           "MATCH (v:P {y: ?}) WHERE v.z IN [?, ?, ?, ?] RETURN v.u",
           "MATCH (v:P:Q {y: ?}) RETURN v.u",
@@ -84,10 +100,15 @@ final class UniqueCampaign {
     this.dice = new Dice(seed);
   }
 
-  /** Returns the first difference, if any. P's key must have been declared. */
+  /** Returns the first difference, if any. */
   List<String> run() {
     CONSTRAINTS.forEach(constraint -> servers.onBoth(drop(constraint)));
     servers.onBoth("MATCH (v) DETACH DELETE v");
+    for (String label : List.of("P", "K")) {
+      servers.onBoth("DROP CONSTRAINT key_%s IF EXISTS".formatted(label));
+      servers.onBoth(
+          "CREATE CONSTRAINT key_%1$s FOR (v:%1$s) REQUIRE v.id IS UNIQUE".formatted(label));
+    }
     // No statement touches this one, so no constraint becomes Q's key.
     servers.onBoth("CREATE (:Q {u: -1})");
     for (serial = 0; serial < STATEMENTS_PER_SEED && differences.isEmpty(); serial++) {
@@ -97,7 +118,8 @@ final class UniqueCampaign {
       } else if (dice.percent(40)) {
         compare(filled(dice.of(READS)));
       } else {
-        compare(filled(dice.of(WRITES)));
+        boolean againstKeys = serial > STATEMENTS_PER_SEED / 2 && dice.percent(40);
+        compare(filled(dice.of(againstKeys ? AGAINST_KEYS : WRITES)));
         compare("MATCH (v) RETURN v");
       }
     }

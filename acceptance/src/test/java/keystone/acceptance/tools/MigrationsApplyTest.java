@@ -37,17 +37,17 @@ final class MigrationsApplyTest {
   }
 
   @Test
-  void aFailureAtAKeyWithVerticesHasDroppedNothing() throws IOException {
+  void andWhenTheyHave() throws IOException {
     cluster.query("CREATE (:Account {id: 1})");
 
-    for (int run = 0; run < 2; run++) {
-      assertThatThrownBy(migrations()::apply).hasStackTraceContaining("still has vertices");
+    migrations().apply();
 
-      assertThat(cluster.query("SHOW CONSTRAINTS YIELD name WHERE NOT name CONTAINS '__Neo4j'"))
-          .extracting(row -> row.get("name").asString())
-          .containsExactly("unwanted", "account_id");
-    }
+    assertThat(cluster.query("SHOW CONSTRAINTS YIELD name WHERE NOT name CONTAINS '__Neo4j'"))
+        .extracting(row -> row.get("name").asString())
+        .containsExactly("account_id");
     assertThat(cluster.query("MATCH (a:Account {id: 1}) RETURN a")).hasSize(1);
+    assertThatThrownBy(() -> cluster.query("CREATE (:Account {id: 1})"))
+        .hasMessageContaining("already exists");
   }
 
   private Migrations migrations() throws IOException {

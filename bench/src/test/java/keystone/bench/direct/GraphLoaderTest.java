@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -129,6 +130,11 @@ final class GraphLoaderTest {
 
     @Override
     public void scan(ReadSpec scan, Consumer<Rows> sink) {}
+
+    @Override
+    public Map<VertexId, VertexId> ownersOf(List<VertexId> entries) {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
     public BitSet existing(VertexColumn vertices) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,7 +31,9 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.system.Administration;
+import keystone.query.graph.EntryTable;
 import keystone.query.graph.Read;
+import keystone.query.graph.WriteSet;
 import keystone.store.manifest.BucketLayout;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +145,16 @@ public class ClusterImportTarget implements ImportTarget {
   @Override
   public BitSet existing(VertexColumn vertices) {
     return read(reader -> existing(reader, vertices));
+  }
+
+  @Override
+  public Map<VertexId, VertexId> ownersOf(List<VertexId> entries) {
+    return read(reader ->
+            new EntryTable((spec, input, _) -> reader.open(spec, input), new WriteSet())
+                .ownersOf(entries))
+        .entrySet()
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().vertex()));
   }
 
   @Override

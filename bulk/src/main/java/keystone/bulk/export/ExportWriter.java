@@ -54,7 +54,9 @@ final class ExportWriter implements RowWriter {
     for (int row = 0; row < rows.size(); row++) {
       VertexId vertex = rows.vertices().get(row);
       String id = vertex.keyValue().toString();
-      PropertyMap stored = rows.wholeRows().get(row);
+      // A key that is being released is in the row too.
+      int key = catalog.keyProperty(vertex.label());
+      PropertyMap stored = rows.wholeRows().get(row).only(property -> property != key);
       List<String> labels = LabelMarks.labelsOf(vertex.label(), stored, catalog);
       int label =
           labels.remove(catalog.labels().name(vertex.label()))

@@ -1,6 +1,8 @@
 package keystone.bulk.load;
 
 import java.io.IOException;
+import java.util.List;
+import keystone.bulk.ImportTarget;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
@@ -14,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Spills each row of an edge file to the bucket of the vertex that it starts at. */
 final class EdgeSink implements FileScan.Sink<Layout.Edges> {
+  private final ImportTarget target;
   private final Names names;
   private final Buckets buckets;
   private final EdgeTimes times;
   private volatile Problems dangling = new Problems();
 
-  EdgeSink(Names names, Buckets buckets, EdgeTimes times) {
+  EdgeSink(ImportTarget target, Names names, Buckets buckets, EdgeTimes times) {
+    this.target = target;
     this.times = times;
     this.names = names;
     this.buckets = buckets;
@@ -48,6 +52,8 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
       }
       return;
     }
+    EndsByValue froms = new EndsByValue(layout.from(), starts, batch.size(), target);
+    EndsByValue tos = new EndsByValue(layout.to(), ends, batch.size(), target);
     for (int row = 0; row < batch.size(); row++) {
       String ownType = rows.text(layout.typeColumn(), row);
       int type = ownType.isEmpty() ? fileType : names.type(ownType);
@@ -55,8 +61,8 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
         rows.reject(row, layout.typeColumn(), "the edge has no type");
         continue;
       }
-      VertexId from = end(rows, layout.from(), fromLabel, row);
-      VertexId to = from == null ? null : end(rows, layout.to(), toLabel, row);
+      VertexId from = end(rows, layout.from(), fromLabel, froms, row);
+      VertexId to = from == null ? null : end(rows, layout.to(), toLabel, tos, row);
       if (from != null && to != null) {
         times.check(rows, row, type);
         ByteWriter out = buckets.outgoing.add(worker, buckets.of(from));
@@ -90,7 +96,8 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
     return label == null ? Catalog.UNKNOWN : names.label(label);
   }
 
-  private @Nullable VertexId end(RowContext rows, Layout.IdColumn end, int label, int row) {
+  private @Nullable VertexId end(
+      RowContext rows, Layout.IdColumn end, int label, EndsByValue byValue, int row) {
     if (rows.isEmpty(end.column(), row)) {
       rows.report(dangling, row, end.column(), "it is empty");
       return null;
@@ -99,11 +106,17 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
     if (id == null || label != Catalog.UNKNOWN) {
       return id;
     }
-    VertexId found = end.space().find(id.keyValue());
-    if (found == null) {
+    List<VertexId> found = byValue.find(id.keyValue());
+    if (found.size() > 1) {
+      rows.reject(
+          row,
+          end.column(),
+          "it could be the number or the text, and %s has both. %s"
+              .formatted(end.space(), rows.howToDeclare(end.column())));
+    } else if (found.isEmpty()) {
       rows.report(
           dangling, row, end.column(), "there is no " + RowContext.show(id) + " in " + end.space());
     }
-    return found;
+    return found.size() == 1 ? found.getFirst() : null;
   }
 }

@@ -118,11 +118,19 @@ public final class Importer {
       Names names = new Names(target, mapping, labels);
       vertexScan.run(
           workers,
-          new VertexSink(target, mapping.vertices(), labels, names, entries, readings, buckets));
+          new VertexSink(
+              target,
+              mapping.vertices(),
+              mapping.spacesOfValues(),
+              labels,
+              names,
+              entries,
+              readings,
+              buckets));
       mapping.poolVertices(crew);
       Shuffle.complete(crew, workers, buckets, buckets.vertices, "vertices");
       EdgeTimes times = new EdgeTimes(target.catalog());
-      EdgeSink edges = new EdgeSink(names, buckets, times);
+      EdgeSink edges = new EdgeSink(target, names, buckets, times);
       edgeScan.run(workers, edges);
       names.poolTypes(crew);
       Shuffle.complete(crew, workers, buckets, buckets.outgoing, "edges");
@@ -151,6 +159,7 @@ public final class Importer {
     // No member gets past this before the leader has the fence.
     long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
     Catalog catalog = target.catalog();
+    readings.restartIfAny(labels.releaseIn(catalog));
     labels.recheck(catalog);
     times.requireCurrent(names.usedTypes(), catalog);
     readings.restartIfAny(

@@ -11,6 +11,7 @@ import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.mapping.Mapping;
 import keystone.model.PropertyMap;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
@@ -67,6 +68,11 @@ final class Names {
   /** Which of a row's labels identifies it, as the catalog stood before any row was read. */
   String identifying(List<String> labels) {
     return LabelMarks.identifying(labels, catalog);
+  }
+
+  /** A vertex of a label without a key. The check of keys finds it if it exists already. */
+  VertexId generated(int label, long newId) {
+    return VertexId.of(label, catalog.generatedKey(label, newId));
   }
 
   int mark(String carrier, String label) {

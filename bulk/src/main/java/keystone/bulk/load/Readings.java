@@ -86,8 +86,8 @@ final class Readings {
 
   /**
    * Waits until the constraints on these labels and types have all their entries, after a rebuild
-   * (Q5) or an upgrade (U11). A fence would stop that work. A later rebuild gives them new ids, and
-   * so outdates the reading.
+   * (Q5), an upgrade (U11) or a key's release (U12). A fence would stop that work. A later rebuild
+   * gives them new ids, and so outdates the reading.
    */
   void awaitRestored(int[] carriers, int[] types) {
     awaitNone(
@@ -95,7 +95,7 @@ final class Readings {
         catalog ->
             Entries.covering(catalog.enforcedUniques(), carriers, types, catalog)
                 .filter(constraint ->
-                    constraint.hasHeld()
+                    (constraint.hasHeld() || catalog.isSuccessor(constraint))
                         && constraint.type().hasEntries()
                         && !constraint.isComplete())
                 .findFirst());

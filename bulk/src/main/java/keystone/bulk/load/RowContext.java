@@ -36,6 +36,10 @@ final class RowContext {
     return vertex.text() == null ? Long.toString(vertex.key()) : BadCell.quote(vertex.text());
   }
 
+  String howToDeclare(int column) {
+    return layout.cells().howToDeclare(column);
+  }
+
   boolean isEmpty(int column, int row) {
     return batch.columns()[column].isNull(row);
   }

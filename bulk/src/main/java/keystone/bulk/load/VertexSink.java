@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import keystone.bulk.ImportTarget;
+import keystone.bulk.mapping.IdSpace;
 import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.spill.Spill;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record VertexSink(
     ImportTarget target,
     List<Layout.Vertices> files,
+    List<IdSpace> spacesOfValues,
     Labels labels,
     Names names,
     Entries entries,
@@ -47,7 +49,7 @@ record VertexSink(
       VertexId vertex =
           keyed && ids != null
               ? rows.vertex(own.token, ids.column(), row)
-              : VertexId.of(own.token, firstGenerated + row);
+              : names.generated(own.token, firstGenerated + row);
       if (vertex == null || (ids != null && !define(ids, rows, row, own.identifying, vertex))) {
         continue;
       }
@@ -78,6 +80,7 @@ record VertexSink(
         .map(Layout.Vertices::id)
         .filter(Objects::nonNull)
         .forEach(ids -> ids.space().clear());
+    spacesOfValues.forEach(IdSpace::clear);
   }
 
   private void spillEntry(
@@ -97,6 +100,13 @@ record VertexSink(
           Entries.columnOf(unique, layout, entries.catalog()),
           breach + ", which the constraint " + unique.name() + " forbids");
     }
+    for (IdSpace space : spacesOfValues) {
+      VertexId id = space.goesBy(unique) ? VertexId.ofValue(0, values.getFirst()) : null;
+      if (id != null) {
+        // The check of entries reports a repeat.
+        var _ = space.define(id.keyValue(), space.name(), owner);
+      }
+    }
     Entries.spill(
         unique,
         values,
@@ -109,7 +119,8 @@ record VertexSink(
 
   private static boolean define(
       Layout.IdColumn ids, RowContext rows, int row, String label, VertexId vertex) {
-    if (!ids.space().mayNeedTable()) {
+    if (!ids.space().mayNeedTable()
+        || (ids.space().constraint() != null && rows.isEmpty(ids.column(), row))) {
       return true;
     }
     VertexId id = rows.vertex(0, ids.column(), row);

@@ -13,6 +13,7 @@ import keystone.bulk.cell.InferredType;
 import keystone.bulk.cell.ScalarType;
 import keystone.bulk.crew.Crew;
 import keystone.model.VertexId;
+import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.ValueCodec;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A set of ids by which edge files refer to vertices.
  *
  * <p>Usually the ids are one label's keys, and an end needs no look-up. If they span labels, or the
- * vertices get generated keys, a table in memory says which vertex each id stands for.
+ * vertices get generated keys, a table in memory says which vertex each id stands for. If they are
+ * the values of a unique constraint, those that the table lacks may be in the cluster.
  */
 public final class IdSpace {
   private static final long ENTRY_BYTES = 160;
@@ -33,6 +35,7 @@ public final class IdSpace {
   private final Set<String> fixedLabels = new HashSet<>();
   private final Set<String> labelsSeen = ConcurrentHashMap.newKeySet();
   private final Map<Object, VertexId> table = new ConcurrentHashMap<>();
+  private @Nullable Unique constraint;
   private boolean labelsVary;
   private boolean keysGenerated;
   private volatile boolean tableOverflowed;
@@ -59,6 +62,20 @@ public final class IdSpace {
     }
     labelsVary |= labelsFromRows || fixedLabels.size() > 1;
     keysGenerated |= !keyed;
+  }
+
+  /** Notes that its ids are that constraint's values, before any file is read. */
+  void goBy(Unique unique) {
+    constraint = unique;
+  }
+
+  /** The constraint whose values its ids are, or null. */
+  public @Nullable Unique constraint() {
+    return labelsVary ? null : constraint;
+  }
+
+  public boolean goesBy(Unique unique) {
+    return constraint != null && constraint.id() == unique.id();
   }
 
   boolean isOnlyOf(String label) {

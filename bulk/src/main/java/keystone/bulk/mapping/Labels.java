@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.crew.Crew;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueCover;
 import keystone.model.io.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +111,75 @@ public final class Labels {
     return property == Catalog.UNKNOWN ? null : catalog.properties().name(property);
   }
 
+  /** The label's unique constraint on just that property, or null. */
+  synchronized @Nullable Unique constraintOn(String label, @Nullable String property) {
+    return constraintsOf(label)
+        .filter(each -> propertyOf(each).equals(property))
+        .findAny()
+        .orElse(null);
+  }
+
+  /**
+   * What files go by unless they say otherwise: the label's key, or if it can no longer get one,
+   * its former key's or its first unique property.
+   */
+  synchronized @Nullable String usualId(String label) {
+    String key = declaredKey(label);
+    int token = catalog.labels().token(label);
+    if (key != null
+        || !(catalog.hadKey(token)
+            || (constraintsOf(label).findAny().isPresent() && isPopulated(label)))) {
+      return key;
+    }
+    return Stream.concat(
+            catalog.propertiesInIds(token).mapToObj(catalog.properties()::name),
+            constraintsOf(label).map(this::propertyOf))
+        .filter(property -> constraintOn(label, property) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The constraint by which an edge's end in a label is found, unless that goes by a key. */
+  synchronized @Nullable Unique constraintOfEnds(String label, @Nullable String property) {
+    String usual = usualId(label);
+    return property != null || usual != null
+        ? constraintOn(label, property != null ? property : usual)
+        : constraintsOf(label).findFirst().orElse(null);
+  }
+
+  /** Notes that a file's edges may end at any vertex that the constraint binds. */
+  synchronized void checkCarriers(Unique constraint, String file) {
+    for (UniqueCover cover : UniqueCover.ofConstraint(constraint, catalog)) {
+      String carrier = catalog.labels().name(cover.carrier());
+      check(carrier, keyOf(carrier), file);
+    }
+  }
+
+  /** Empty unless the files were read for a key that is no longer there, or is going (U13). */
+  public synchronized Optional<String> releaseIn(Catalog fenced) {
+    return used.keySet().stream()
+        .filter(label -> {
+          int token = fenced.labels().token(label);
+          return fenced.successorOfKey(token) != null
+              || (catalog.key(token) != null && fenced.key(token) == null && fenced.hadKey(token));
+        })
+        .findFirst()
+        .map(label -> "the key of " + label + " was released");
+  }
+
+  private Stream<Unique> constraintsOf(String label) {
+    return catalog.declaredUniques().stream()
+        .filter(unique ->
+            unique.type().hasEntries()
+                && !unique.type().onEdges()
+                && unique.label() == catalog.labels().token(label)
+                && unique.properties().size() == 1);
+  }
+
+  private String propertyOf(Unique constraint) {
+    return catalog.properties().name(constraint.properties().getFirst());
+  }
+
   /** The key that the cluster or an earlier file gives the label. */
   synchronized @Nullable String keyOf(String label) {
     Use use = used.get(label);
@@ -145,7 +217,7 @@ public final class Labels {
       throw new BulkException(
           "%s gives %s %s, but the cluster already has %s vertices without a key. Use an empty"
                   .formatted(file, label, describe(key), label)
-              + " label, or head the column :ID to have keys generated.");
+              + " label, give that property a unique constraint, or head the column :ID to have keys generated.");
     }
   }
 

@@ -1,6 +1,7 @@
 package keystone.bulk.mapping;
 
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.table.InputFile;
 import keystone.bulk.table.Problems;
@@ -18,6 +19,11 @@ public sealed interface Layout {
 
   /** How to parse every column, and which hold properties. */
   record Cells(InputFile file, List<ColumnType> types, List<Property> properties) {
+    Cells with(Property further) {
+      return new Cells(
+          file, types, Stream.concat(properties.stream(), Stream.of(further)).toList());
+    }
+
     /** Adds a problem with one cell of this file to a list. */
     public void report(Problems problems, long line, int column, String message) {
       problems.add(file.name(), line, Problems.columnName(file.header(), column), message);

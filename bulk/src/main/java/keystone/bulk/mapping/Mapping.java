@@ -22,6 +22,7 @@ import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Field.Role;
 import keystone.bulk.mapping.Layout.IdColumn;
 import keystone.bulk.table.InputFile;
+import keystone.model.catalog.Unique;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what every column of every file means, from the flags, the headers and the schema. */
@@ -31,11 +32,22 @@ public final class Mapping {
   /** A file's keys, whose type the user has not declared, and those that their label has. */
   private record OpenKeys(String file, IdSpace space, SeenTypes seen) {}
 
+  /** Where edges' ends are, written {@code LABEL} or {@code LABEL@PROPERTY}. */
+  private record Ends(String label, @Nullable String property) {
+    static Ends parse(String name) {
+      int at = name.lastIndexOf('@');
+      return at < 0
+          ? new Ends(name, null)
+          : new Ends(name.substring(0, at), name.substring(at + 1));
+    }
+  }
+
   private final Labels labels;
   private final List<OpenKeys> openKeys = new ArrayList<>();
   private final Columns columns;
   private final AtomicLong tableBytesLeft;
   private final Map<String, IdSpace> spaces = new LinkedHashMap<>();
+  private final List<IdSpace> spacesOfValues = new ArrayList<>();
   private final Set<String> choices = new LinkedHashSet<>();
   private final List<Layout.Vertices> vertices = new ArrayList<>();
   private final List<Layout.Edges> edges = new ArrayList<>();
@@ -106,6 +118,11 @@ public final class Mapping {
     spaces.values().forEach(space -> space.pool(crew));
   }
 
+  /** Those that only edges name, whose ids are the values of a constraint in any file's rows. */
+  public List<IdSpace> spacesOfValues() {
+    return spacesOfValues;
+  }
+
   Collection<IdSpace> spaces() {
     return spaces.values();
   }
@@ -130,19 +147,26 @@ public final class Mapping {
     if (labelField != null) {
       special.put(labelField.index(), ScalarType.STRING);
     }
-    String key = id == null ? null : keyProperty(id, label, flag);
+    String named = id == null ? null : keyProperty(id, label, flag);
+    Unique constraint =
+        labels.declaredKey(label) == null ? labels.constraintOn(label, named) : null;
+    String key = constraint == null ? named : null;
     IdColumn idColumn = null;
     if (id != null) {
       boolean declared = declaredIdType(id) != null;
       SeenTypes seen =
-          declared || key == null || label.isEmpty()
+          declared || named == null || label.isEmpty()
               ? new SeenTypes(id.heading(), id.name())
-              : columns.keyTypes(label, key, id);
+              : columns.keyTypes(label, named, id);
       idColumn = new IdColumn(id.index(), spaceOf(header, id, label, seen), declared);
       if (!declared) {
         openKeys.add(new OpenKeys(header.file().name(), idColumn.space(), seen));
       }
       idColumn.space().addFile(label, labelField != null && label.isEmpty(), key != null);
+      if (constraint != null) {
+        idColumn.space().goBy(constraint);
+        labels.checkCarriers(constraint, header.file().name());
+      }
       special.put(id.index(), idColumn.space().idType());
     }
     if (id != null && flag != null && flag.column() == null && !header.isAnnotated()) {
@@ -151,7 +175,10 @@ public final class Mapping {
     if (!label.isEmpty() || labelField == null) {
       labels.check(label, key, header.file().name());
     }
-    Layout.Cells cells = columns.layOut(header, false, label, special, key == null ? "" : key);
+    Layout.Cells cells = columns.layOut(header, false, label, special, named == null ? "" : named);
+    if (id != null && named != null && constraint != null) {
+      cells = cells.with(new Layout.Property(id.index(), named));
+    }
     return new Layout.Vertices(cells, label, list.moreLabels(), indexOf(labelField), idColumn, key);
   }
 
@@ -165,14 +192,14 @@ public final class Mapping {
           "name the vertices' label, as in --nodes Account=" + header.file().name() + IF_TITLED);
     }
     return new KeyColumn(header, flag.label(), columns)
-        .find(labels.declaredKey(flag.label()), ofSeveral)
+        .find(labels.usualId(flag.label()), ofSeveral)
         .name();
   }
 
   /** The schema's or the flag's spelling wins over a header's that differs only in case. */
   private @Nullable String keyProperty(Field id, String label, @Nullable LabelColumn flag) {
     String property = columns.propertyOf(id);
-    String declared = labels.declaredKey(label);
+    String declared = labels.usualId(label);
     if (property.equalsIgnoreCase(declared)) {
       return declared;
     }
@@ -223,7 +250,10 @@ public final class Mapping {
   }
 
   private EndColumns.End endOf(LabelColumn flag) {
-    return new EndColumns.End(flag.label(), labels.keyOf(flag.label()), flag.column());
+    Ends ends = Ends.parse(flag.label());
+    String key = ends.property != null ? ends.property : labels.keyOf(ends.label);
+    return new EndColumns.End(
+        ends.label, key != null ? key : labels.usualId(ends.label), flag.column());
   }
 
   private static BulkException unnamedType(Header header) {
@@ -309,6 +339,14 @@ public final class Mapping {
     }
     String key = labels.declaredKey(name);
     if (key == null) {
+      Ends ends = Ends.parse(name);
+      if (ends.property != null && ends.property.equals(labels.keyOf(ends.label))) {
+        return spaceOfEnds(header, ends.label);
+      }
+      Unique constraint = labels.constraintOfEnds(ends.label, ends.property);
+      if (constraint != null) {
+        return spaceOfValues(header, name, constraint);
+      }
       throw header.failure(
           name.isEmpty()
               ? "its ends are in the default id space, which no file of vertices has. Name their"
@@ -316,7 +354,7 @@ public final class Mapping {
               : "its ends are in "
                   + name
                   + ", which is neither a label or id space of these"
-                  + " files, nor a label with a key in the cluster");
+                  + " files, nor a label with a key or such a unique constraint in the cluster");
     }
     labels.check(name, key, header.file().name());
     ColumnType type =
@@ -325,6 +363,16 @@ public final class Mapping {
     stored.addFile(name, false, true);
     spaces.put(name, stored);
     return stored;
+  }
+
+  private IdSpace spaceOfValues(Header header, String name, Unique constraint) {
+    labels.checkCarriers(constraint, header.file().name());
+    IdSpace space = new IdSpace(name, ScalarType.INTEGER_OR_TEXT, tableBytesLeft);
+    space.addFile(name, false, false);
+    space.goBy(constraint);
+    spaces.put(name, space);
+    spacesOfValues.add(space);
+    return space;
   }
 
   private static boolean isUnnamed(@Nullable LabelColumn end) {

@@ -33,7 +33,8 @@ final class OmissionsTest {
             List.of(),
             empty.fenceHistory(),
             empty.feed(),
-            audited);
+            audited,
+            List.of());
 
     assertThat(Omissions.of(Catalog.EMPTY)).isEmpty();
     assertThat(Omissions.of(catalog)).singleElement().asString().contains("audit rules (1)");

@@ -68,7 +68,8 @@ public final class ImportCommand implements Callable<Integer> {
       paramLabel = "TYPE:FROM:TO=FILES",
       description =
           "Edges, as TYPE:LABEL[.COLUMN]:LABEL[.COLUMN]=FILE[,FILE...]. The ends are in the named"
-              + " columns, or the first two. What a neo4j-admin header says can be left out.")
+              + " columns, or the first two. What a neo4j-admin header says can be left out."
+              + " LABEL@PROPERTY finds an end by that unique property.")
   private List<String> edges = new ArrayList<>();
 
   @Mixin private ExportFlags from;

@@ -13,10 +13,12 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Feed;
 import keystone.model.catalog.FenceHistory;
+import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
+import keystone.model.catalog.Unique;
 import keystone.model.catalog.User;
 import keystone.wire.directory.Accounts;
 import keystone.wire.directory.IndexCommand;
@@ -39,6 +41,7 @@ final class CatalogEditor {
   private Tokens types;
   private Tokens properties;
   private final List<Catalog.Key> keys;
+  private final List<FormerKey> formerKeys;
   private final TimeProperties times;
   private final List<Catalog.Fence> fences;
   private final List<Index> indexes;
@@ -60,6 +63,7 @@ final class CatalogEditor {
     types = old.types();
     properties = old.properties();
     keys = new ArrayList<>(old.keys());
+    formerKeys = new ArrayList<>(old.formerKeys());
     times = new TimeProperties(old, version);
     fences = new ArrayList<>(old.fences());
     indexes = new ArrayList<>(old.indexes());
@@ -117,7 +121,8 @@ final class CatalogEditor {
         locks.result(),
         history,
         feed,
-        accounts.access());
+        accounts.access(),
+        List.copyOf(formerKeys));
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {
@@ -206,11 +211,49 @@ final class CatalogEditor {
 
   void dropKey(long fenceSession, int label) {
     requireFence(fenceSession, label);
+    if (old.key(label) == null && old.hadKey(label)) {
+      throw new KeystoneException(ErrorCode.CONFLICT, "The key has just been released");
+    }
     removeKey(label);
   }
 
   void removeKey(int label) {
     keys.removeIf(key -> key.label() == label);
+    Unique successor = old.successorOfKey(label);
+    if (successor != null) {
+      uniques.drop(new UniqueCommand.DropUnique(successor.id(), true));
+    }
+  }
+
+  /**
+   * Ends each key whose successor this edit has made ready (U12). An index that took terms from the
+   * key is built again, from the rows.
+   */
+  void completeReleases(IntSupplier newIds) {
+    for (Catalog.Key key : old.keys()) {
+      Unique successor = old.successorOfKey(key.label());
+      if (successor == null || !uniques.isReady(successor.id())) {
+        continue;
+      }
+      keys.remove(key);
+      FormerKey former = new FormerKey(key.label(), key.property());
+      if (!formerKeys.contains(former)) {
+        formerKeys.add(former);
+      }
+      indexes.replaceAll(index ->
+          index.type().hasTerms()
+                  && !index.onEdges()
+                  && index.labelOrType() == key.label()
+                  && index.properties().contains(key.property())
+              ? Index.unbuilt(
+                  newIds.getAsInt(),
+                  index.name(),
+                  index.type(),
+                  false,
+                  key.label(),
+                  index.properties())
+              : index);
+    }
   }
 
   void outdateAllWriters() {
@@ -320,6 +363,8 @@ final class CatalogEditor {
     properties = backup.properties();
     keys.clear();
     keys.addAll(backup.keys());
+    formerKeys.clear();
+    formerKeys.addAll(backup.formerKeys());
     times.adopt(backup);
     indexes.clear();
     indexes.addAll(backup.indexes());

@@ -135,6 +135,15 @@ final class CatalogTable {
     return ++lastIndexId;
   }
 
+  /** Returns the id of its successor, or 0 if there was nothing to start. */
+  int releaseKey(Catalog.Key key) {
+    if (!catalog.keys().contains(key) || catalog.successorOfKey(key.label()) != null) {
+      return 0;
+    }
+    edit(editor -> editor.uniques().declareSuccessor(lastIndexId + 1, key));
+    return ++lastIndexId;
+  }
+
   /** Whatever is derived from the rows that have gone back in time is made again (Q5). */
   void restartAfter(HistoryCommand.Reinstate rebuilt) {
     edit(editor -> {
@@ -191,7 +200,10 @@ final class CatalogTable {
   /** Returns 1 if anything changed, and otherwise 0. */
   int editUniques(Consumer<Uniques> change) {
     List<Unique> before = catalog.uniques();
-    edit(editor -> change.accept(editor.uniques()));
+    edit(editor -> {
+      change.accept(editor.uniques());
+      editor.completeReleases(() -> ++lastIndexId);
+    });
     return catalog.uniques().equals(before) ? 0 : 1;
   }
 

@@ -125,6 +125,7 @@ record SessionCommands(
         }
         case IndexCommand.CreateIndex index -> value = catalog.createIndex(index);
         case UniqueCommand.DeclareUnique unique -> value = catalog.declareUnique(unique, session);
+        case UniqueCommand.ReleaseKey(Catalog.Key key) -> value = catalog.releaseKey(key);
         case UniqueCommand.DropUnique drop ->
             value = catalog.editUniques(uniques -> uniques.drop(drop));
         case UniqueCommand.AssignUnique turn ->

@@ -57,12 +57,34 @@ final class Uniques {
   }
 
   void declare(int id, UniqueCommand.DeclareUnique declared, long session) {
-    Unique unique =
+    if (!declared.tentative()) {
+      requireNoneLike(declared.type(), declared.label(), declared.properties());
+    }
+    addUnlessClosed(
         make(
             id,
             declared,
             declared.tentative() ? Unique.State.TENTATIVE : Unique.State.BUILDING,
-            session);
+            session));
+  }
+
+  /** It can meet no duplicates, so it needs no worker. */
+  void declareSuccessor(int id, Catalog.Key key) {
+    ConstraintType type =
+        key.saysKey()
+            ? new ConstraintType(ConstraintType.Kind.KEY, false, List.of())
+            : ConstraintType.UNIQUE_VERTICES;
+    var declared =
+        new UniqueCommand.DeclareUnique(
+            key.name(), type, key.label(), List.of(key.property()), false);
+    addUnlessClosed(make(id, declared, Unique.State.BUILDING, Unique.NO_WORKER));
+  }
+
+  boolean isReady(int id) {
+    return all.stream().anyMatch(unique -> unique.id() == id && unique.isReady());
+  }
+
+  private void addUnlessClosed(Unique unique) {
     // An import's segments would come without entries.
     if (UniqueCover.ofConstraint(unique, old).stream()
         .anyMatch(cover ->
@@ -99,6 +121,9 @@ final class Uniques {
 
   /** Adds one as it will be once its build has ended, for a preview. */
   void assume(int id, UniqueCommand.DeclareUnique declared) {
+    if (!declared.tentative()) {
+      requireNoneLike(declared.type(), declared.label(), declared.properties());
+    }
     all.add(make(id, declared, Unique.State.READY, Unique.NO_WORKER));
   }
 
@@ -248,9 +273,6 @@ final class Uniques {
 
   private Unique make(
       int id, UniqueCommand.DeclareUnique declared, Unique.State state, long worker) {
-    if (!declared.tentative()) {
-      requireNoneLike(declared.type(), declared.label(), declared.properties());
-    }
     if (all.size() >= Unique.MAX_COUNT) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED,

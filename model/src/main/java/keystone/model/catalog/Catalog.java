@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     until the first leader of this release sets it, and only a restore changes it again
  * @param firstLocatedEdge the least number of an edge whose element id tells its place (W31). It is
  *     0 until the first lease of ids at format level 3
+ * @param formerKeys none is ever removed, since history may name such vertices
  */
 public record Catalog(
     long version,
@@ -44,7 +45,8 @@ public record Catalog(
     List<CatalogLock> locks,
     FenceHistory fenceHistory,
     Feed feed,
-    AccessPolicy access) {
+    AccessPolicy access,
+    List<FormerKey> formerKeys) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
 
@@ -96,13 +98,14 @@ public record Catalog(
         List.of(),
         FenceHistory.NONE,
         Feed.OFF,
-        AccessPolicy.INITIAL);
+        AccessPolicy.INITIAL,
+        List.of());
   }
 
   /**
    * The constraint that makes a property the key of a label's vertices.
    *
-   * @param saysKey whether it was declared with IS KEY. That changes only how it is shown
+   * @param saysKey whether it was declared with IS KEY, so that no write releases it
    */
   public record Key(String name, int label, int property, boolean saysKey) {
     public Key(String name, int label, int property) {
@@ -147,7 +150,8 @@ public record Catalog(
         locks,
         fenceHistory,
         feed,
-        access);
+        access,
+        formerKeys);
   }
 
   /** Whether any label, type or property has been named. */
@@ -199,7 +203,48 @@ public record Catalog(
 
   /** The unique constraints that users see: those that are ready, or being built. */
   public List<Unique> declaredUniques() {
-    return enforcedUniques().stream().filter(unique -> !unique.isTentative()).toList();
+    return enforcedUniques().stream()
+        .filter(unique -> !unique.isTentative() && !isSuccessor(unique))
+        .toList();
+  }
+
+  /** Whether a constraint is being built to take its label's key's place, and its name (U12). */
+  public boolean isSuccessor(Unique unique) {
+    Key key = unique.type().onEdges() ? null : key(unique.label());
+    return key != null && unique.state() == Unique.State.BUILDING && unique.name().equals(key.name);
+  }
+
+  /** The constraint that is being built in place of the label's key, or null. */
+  public @Nullable Unique successorOfKey(int label) {
+    for (Unique unique : uniques) {
+      if (unique.label() == label && isSuccessor(unique)) {
+        return unique;
+      }
+    }
+    return null;
+  }
+
+  /** Whether some of the label's vertices may be identified by a key that has been released. */
+  public boolean hadKey(int label) {
+    return !formerKeys.isEmpty() && formerKeys.stream().anyMatch(key -> key.label() == label);
+  }
+
+  /** Whether applications may have chosen the keys in the ids of the label's vertices. */
+  public boolean hasOrHadKey(int label) {
+    return key(label) != null || hadKey(label);
+  }
+
+  /** The properties whose present or past values those ids may tell. */
+  public IntStream propertiesInIds(int label) {
+    Key key = key(label);
+    return IntStream.concat(
+        key == null ? IntStream.empty() : IntStream.of(key.property),
+        formerKeys.stream().filter(each -> each.label() == label).mapToInt(FormerKey::property));
+  }
+
+  /** The key for a new vertex of a label without one. If it {@link #hadKey}, it may be taken. */
+  public long generatedKey(int label, long newId) {
+    return hadKey(label) ? FormerKey.FIRST_GENERATED + newId : newId;
   }
 
   /** The unique constraints whose entries every write must add. */
@@ -342,7 +387,8 @@ public record Catalog(
         locks,
         fenceHistory,
         feed,
-        access);
+        access,
+        formerKeys);
   }
 
   /** For another cluster, whose {@link Slices} may hold other vertices. */
@@ -370,7 +416,8 @@ public record Catalog(
         locks,
         fenceHistory,
         feed,
-        access);
+        access,
+        formerKeys);
   }
 
   /**
@@ -405,7 +452,8 @@ public record Catalog(
         locks,
         fenceHistory,
         feed,
-        policy);
+        policy,
+        formerKeys);
   }
 
   public static Catalog read(ByteReader in) {

@@ -9,11 +9,11 @@ import keystone.model.io.FormatException;
 /**
  * A catalog's bytes: its fields in order. Format 1 starts with the version, which is never
  * negative. Later ones start with their number, negated. Since format 3 the indexes' names follow
- * the version. Format 5 adds the first located edge, and is written only once there is one, which
- * takes format level 3.
+ * the version. Format 5 adds the first located edge, and format 6 the former keys. Each is written
+ * only once there is any, which takes format level 3.
  */
 final class CatalogFormat {
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
 
   private CatalogFormat() {}
 
@@ -49,12 +49,13 @@ final class CatalogFormat {
         format < 3 ? List.of() : in.readList(CatalogLock::read),
         format < 3 ? FenceHistory.NONE : FenceHistory.read(in),
         format < 4 ? Feed.OFF : Feed.read(in),
-        format < 4 ? AccessPolicy.INITIAL : AccessPolicy.read(in));
+        format < 4 ? AccessPolicy.INITIAL : AccessPolicy.read(in),
+        format < 6 ? List.of() : in.readList(FormerKey::read));
   }
 
   static void write(Catalog catalog, ByteWriter out) {
-    boolean locates = catalog.firstLocatedEdge() != 0;
-    out.writeVarLong(locates ? -FORMAT : -4);
+    int format = !catalog.formerKeys().isEmpty() ? FORMAT : catalog.firstLocatedEdge() != 0 ? 5 : 4;
+    out.writeVarLong(-format);
     out.writeVarLong(catalog.version());
     Tokens indexNames = new Tokens(catalog.indexes().stream().map(Index::name).distinct().toList());
     indexNames.write(out);
@@ -83,12 +84,15 @@ final class CatalogFormat {
     out.writeList(catalog.users(), User::write);
     out.writeList(catalog.teams(), Team::write);
     out.writeLong(catalog.idSecret());
-    if (locates) {
+    if (format >= 5) {
       out.writeVarLong(catalog.firstLocatedEdge());
     }
     out.writeList(catalog.locks(), CatalogLock::write);
     catalog.fenceHistory().write(out);
     catalog.feed().write(out);
     catalog.access().write(out);
+    if (format == FORMAT) {
+      out.writeList(catalog.formerKeys(), FormerKey::write);
+    }
   }
 }

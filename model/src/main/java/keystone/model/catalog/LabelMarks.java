@@ -116,9 +116,10 @@ public final class LabelMarks {
 
   /** Refuses a label that has a key, as one to be added or removed. */
   public static void requireNoKey(String label, Catalog catalog) {
-    if (hasKey(label, catalog)) {
-      throw new KeystoneException(
-          ErrorCode.CONSTRAINT_VIOLATED,
+    Catalog.Key key = catalog.key(catalog.labels().token(label));
+    if (key != null) {
+      throw new KeyInTheWay(
+          key,
           ("The label `%s` has a key constraint, and so identifies its nodes. It cannot be added to a node or"
                   + " removed from one, and a node can have only one such label")
               .formatted(label));

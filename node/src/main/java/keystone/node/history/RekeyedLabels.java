@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Change;
 import keystone.model.read.Projection;
@@ -21,8 +22,8 @@ import keystone.store.segment.ListTag;
 
 /**
  * The labels whose key has changed since the archive's last version. Each was empty then, and a
- * rebuild must not fill it again with vertices that the new key would misread (Q3). Its methods
- * block the calling fiber.
+ * rebuild must not fill it again with vertices that the new key would misread (Q3). Or else its key
+ * was released, and its rows need their copies of that (U13). Its methods block the calling fiber.
  */
 final class RekeyedLabels {
   private static final int VERTICES_A_COMMIT = 10_000;
@@ -34,10 +35,20 @@ final class RekeyedLabels {
   private final Set<Integer> labels;
   private final Set<Integer> marks;
 
+  /** The property of each key that has been released, by label. */
+  private final Map<Integer, Integer> released;
+
   RekeyedLabels(Catalog archived, Catalog today) {
+    released =
+        archived.keys().stream()
+            .filter(key ->
+                today.key(key.label()) == null
+                    && today.formerKeys().contains(new FormerKey(key.label(), key.property())))
+            .collect(Collectors.toMap(Catalog.Key::label, Catalog.Key::property));
     labels =
         IntStream.range(0, archived.labels().names().size())
             .filter(label -> archived.keyProperty(label) != today.keyProperty(label))
+            .filter(label -> !released.containsKey(label))
             .boxed()
             .collect(Collectors.toSet());
     marks =
@@ -54,14 +65,16 @@ final class RekeyedLabels {
    * other partitions are left to {@link EdgeMending}, since those have seen them deleted.
    */
   void empty(LostPartitions lost, Map<Integer, Manifest> archived, StoredRows stored) {
-    if (labels.isEmpty() && marks.isEmpty()) {
+    if (labels.isEmpty() && marks.isEmpty() && released.isEmpty()) {
       return;
     }
     Set<VertexId> suspects = new LinkedHashSet<>();
     StoredRows.Visitor visitor =
         (vertex, tag, rows) -> {
           if (tag == ListTag.ROW
-              && (labels.contains(vertex.toId().label()) || isMarked(rows.properties(0)))) {
+              && (labels.contains(vertex.label())
+                  || released.containsKey(vertex.label())
+                  || isMarked(rows.properties(0)))) {
             suspects.add(vertex.toId());
           }
         };
@@ -83,8 +96,8 @@ final class RekeyedLabels {
           PropertyMap row = rows.wholeRows().get(rows.start(group));
           if (labels.contains(vertex.label())) {
             deleted.add(vertex);
-          } else if (isMarked(row)) {
-            changes.add(new Change.PutVertex(vertex, row.only(key -> !marks.contains(key))));
+          } else if (isMarked(row) || released.containsKey(vertex.label())) {
+            changes.add(new Change.PutVertex(vertex, fitted(vertex, row)));
           }
         });
     lost.read(
@@ -106,6 +119,12 @@ final class RekeyedLabels {
         });
     deleted.forEach(vertex -> changes.add(new Change.DeleteVertex(vertex)));
     return changes;
+  }
+
+  private PropertyMap fitted(VertexId vertex, PropertyMap row) {
+    PropertyMap unmarked = row.only(key -> !marks.contains(key));
+    Integer key = released.get(vertex.label());
+    return key == null ? unmarked : unmarked.with(key, vertex.keyValue());
   }
 
   private boolean isMarked(PropertyMap row) {

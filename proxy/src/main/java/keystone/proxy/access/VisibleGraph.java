@@ -17,6 +17,7 @@ import keystone.model.PropertyMap;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege.Target;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
 import keystone.model.column.VertexColumn;
@@ -80,7 +81,8 @@ final class VisibleGraph implements Visibility {
         Stream.of(
                 rights.names(Target.NODE).mapToInt(catalog.labels()::token),
                 decidingMarks.stream().mapToInt(LabelMarks.Mark::carrier),
-                catalog.keys().stream().mapToInt(Catalog.Key::label))
+                catalog.keys().stream().mapToInt(Catalog.Key::label),
+                catalog.formerKeys().stream().mapToInt(FormerKey::label))
             .flatMapToInt(tokens -> tokens);
     fill(labels, special, this::workOutLabel, Element.vertex(Rights.OTHER), catalog.labels());
     fill(
@@ -280,10 +282,11 @@ final class VisibleGraph implements Visibility {
   }
 
   private boolean hidesKey(int label, Element vertex) {
-    int key = catalog.keyProperty(label);
-    return key != Catalog.UNKNOWN
-        && rights.allows(Action.TRAVERSE, vertex, null)
-        && !rights.allows(Action.READ, vertex, catalog.properties().name(key));
+    return catalog
+        .propertiesInIds(label)
+        .anyMatch(key ->
+            rights.allows(Action.TRAVERSE, vertex, null)
+                && !rights.allows(Action.READ, vertex, catalog.properties().name(key)));
   }
 
   private Shown workOut(Element element, boolean showsKey) {

@@ -155,8 +155,17 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
   /** It goes by the key at the commit, so that all shards agree whenever they read. */
   boolean hidesKeyOf(VertexId vertex, Origin origin) {
     Integer key = origin.keys().get(vertex.label());
-    return key != null
-        && (!visibility.showsKey(vertex.label()) || visibility.mayHide(vertex.label(), key));
+    return key != null ? hides(vertex.label(), key) : hidesFormerKeyOf(vertex);
+  }
+
+  /** Its id may still tell a key that was released before the commit (U14). */
+  private boolean hidesFormerKeyOf(VertexId vertex) {
+    return catalog.hadKey(vertex.label())
+        && catalog.propertiesInIds(vertex.label()).anyMatch(key -> hides(vertex.label(), key));
+  }
+
+  private boolean hides(int label, int key) {
+    return !visibility.showsKey(label) || visibility.mayHide(label, key);
   }
 
   private static boolean isSame(@Nullable State before, @Nullable State after) {
@@ -210,7 +219,10 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
   private ChangeEvent.Node node(
       VertexId vertex, State state, @Nullable State other, Origin origin) {
     Map<String, Object> key = keyOf(vertex, origin, _ -> true);
-    boolean isHidden = !state.properties().keySet().containsAll(key.keySet());
+    boolean isHidden =
+        key.isEmpty()
+            ? catalog.hadKey(vertex.label()) && !visibility.showsKey(vertex.label())
+            : !state.properties().keySet().containsAll(key.keySet());
     Map<String, List<Map<String, Object>>> keys = new LinkedHashMap<>();
     if (!key.isEmpty() && !isHidden) {
       keys.put(catalog.labels().name(vertex.label()), List.of(key));

@@ -10,6 +10,7 @@ import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
+import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.Unique;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
@@ -74,7 +75,8 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
     Unique unique = draft.catalog().unique(drop.name());
     if (key != null) {
       if (!new KeyChanges(administration).isEmpty(key.label())) {
-        throw new KeystoneException(
+        throw new KeyInTheWay(
+            key,
             ErrorCode.CONSTRAINT_DROP_FAILED,
             "The constraint " + drop.name() + " is the key of a label that still has vertices");
       }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
@@ -22,6 +23,8 @@ import keystone.model.catalog.UniqueCover;
 import keystone.model.change.KeyUse;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.Level;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -226,12 +229,13 @@ final class UniquePass {
     Backlog backlog = new Backlog();
     if (state == Unique.State.DROPPING) {
       ReadSpec entries = new ReadSpec.Scan(unique.entryLabel(), List.of(), Limit.NONE, IDS);
-      backlog.scan(
-          slice,
-          entries,
-          rows -> IntStream.range(0, rows.size()).mapToObj(rows.vertices()::get).toList(),
-          UniquePass::delete);
+      backlog.scan(slice, entries, UniquePass::verticesOf, UniquePass::delete);
     } else {
+      if (pinned.catalog().isSuccessor(unique)) {
+        Filter uncopied = new Filter(unique.properties().getFirst(), Comparison.IS_NULL, null);
+        ReadSpec vertices = new ReadSpec.Scan(unique.label(), List.of(uncopied), Limit.NONE, IDS);
+        backlog.scan(slice, vertices, UniquePass::verticesOf, this::copyKeys);
+      }
       for (UniqueCover cover : UniqueCover.ofConstraint(unique, pinned.catalog())) {
         ClaimRows reader = new ClaimRows(cover);
         backlog.scan(
@@ -333,15 +337,33 @@ final class UniquePass {
     }
   }
 
-  private static void delete(Graph graph, List<VertexId> found) {
-    VertexColumn entries = VertexColumn.of(found.toArray(VertexId[]::new));
-    try (Read read = graph.open(new ReadSpec.Fetch(List.of(), IDS), ReadInput.of(entries))) {
-      List<VertexId> left = new ArrayList<>();
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        IntStream.range(0, rows.size()).mapToObj(rows.vertices()::get).forEach(left::add);
-      }
-      left.forEach(graph.writes()::deleteVertex);
+  /** These writes are blind, so that they do not lose to a busy vertex's updates (U13). */
+  private void copyKeys(Graph graph, List<VertexId> found) {
+    int key = current(graph.catalog()).properties().getFirst();
+    for (VertexId vertex : stillThere(graph, found)) {
+      graph.writes().patchVertex(vertex, PropertyMap.EMPTY.with(key, vertex.keyValue()));
     }
+  }
+
+  private static void delete(Graph graph, List<VertexId> found) {
+    stillThere(graph, found).forEach(graph.writes()::deleteVertex);
+  }
+
+  private static List<VertexId> stillThere(Graph graph, List<VertexId> found) {
+    VertexColumn vertices = VertexColumn.of(found.toArray(VertexId[]::new));
+    List<VertexId> left = new ArrayList<>();
+    try (Read read = graph.open(ReadSpec.Fetch.EXISTENCE, ReadInput.of(vertices))) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int group = 0; group < rows.groupCount(); group++) {
+          left.add(found.get(rows.input(group)));
+        }
+      }
+    }
+    return left;
+  }
+
+  private static List<VertexId> verticesOf(Rows rows) {
+    return IntStream.range(0, rows.size()).mapToObj(rows.vertices()::get).toList();
   }
 
   private Unique current(Catalog catalog) {

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
 import keystone.model.change.KeyUse;
@@ -40,6 +41,7 @@ import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
 import keystone.proxy.retry.StaleSnapshot;
+import keystone.proxy.schema.KeyRelease;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +183,9 @@ final class AttemptSeries {
           awaited = unfinished;
           retries = null;
           awaitFirstCall(unfinished);
+        } catch (KeyInTheWay refusal) {
+          retries = null;
+          awaitRelease(refusal);
         }
       }
     } catch (KeystoneException e) {
@@ -413,6 +418,22 @@ final class AttemptSeries {
     release();
     stake.giveWay();
     lifeline.sleepForJob(IdempotencyKey.Unfinished.PAUSE_NANOS);
+    client.clearance().forgetNeeds();
+  }
+
+  /** Returns when the key has become an ordinary constraint (U12). It holds nobody up meanwhile. */
+  private void awaitRelease(KeyInTheWay refusal) {
+    KeyRelease.requireAllowed(refusal, graph.directory().latestImage());
+    dropAttempt();
+    release();
+    stake.giveWay();
+    meter.excuseStep();
+    try (Administration administration = client.services().administer()) {
+      new KeyRelease(administration, lifeline).complete(refusal.key());
+    }
+    if (!history.isReplayable()) {
+      throw new StaleSnapshot(ErrorCode.CONFLICT, "A label's key had to be released first");
+    }
     client.clearance().forgetNeeds();
   }
 

@@ -68,7 +68,8 @@ class DoorkeeperTest {
         List.of(),
         empty.fenceHistory(),
         empty.feed(),
-        empty.access());
+        empty.access(),
+        List.of());
   }
 
   private static Identity signIn(boolean exposed) {

@@ -91,7 +91,8 @@ final class SimulatedLane {
                 List.of(),
                 FenceHistory.NONE,
                 Feed.OFF,
-                AccessPolicy.INITIAL),
+                AccessPolicy.INITIAL,
+                List.of()),
             proxies);
   }
 

@@ -105,7 +105,7 @@ public final class CreationStamps {
     Catalog catalog = execution.catalog();
     // A label whose key has been dropped since has none of its old vertices.
     return all.stream()
-        .filter(vertex -> vertex.text() != null || catalog.key(vertex.label()) != null)
+        .filter(vertex -> vertex.text() != null || catalog.hasOrHadKey(vertex.label()))
         .toList();
   }
 

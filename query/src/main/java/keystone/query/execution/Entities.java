@@ -15,6 +15,7 @@ import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
 import keystone.model.column.Column;
@@ -104,6 +105,11 @@ public final class Entities {
     if (row == null && !goneVertices.contains(vertex)) {
       throw deleted("node");
     }
+    if (row != null && !keyRemoved.isEmpty() && keyRemoved.contains(vertex)) {
+      // The row has a copy while the key is being released (U13).
+      int key = execution.catalog().keyProperty(vertex.label());
+      return row.only(property -> property != key);
+    }
     return row == null ? PropertyMap.EMPTY : row;
   }
 
@@ -153,8 +159,8 @@ public final class Entities {
 
   KeystoneException keyCannotChange(VertexId vertex) {
     Catalog catalog = execution.catalog();
-    return new KeystoneException(
-        ErrorCode.CONSTRAINT_VIOLATED,
+    return new KeyInTheWay(
+        Objects.requireNonNull(catalog.key(vertex.label())),
         "Property `%s` is the key of `%s` nodes, so it cannot be changed or removed"
             .formatted(
                 catalog.properties().name(catalog.keyProperty(vertex.label())),
@@ -208,8 +214,8 @@ public final class Entities {
 
   KeystoneException needsKey(VertexId vertex, String when) {
     Catalog catalog = execution.catalog();
-    return new KeystoneException(
-        ErrorCode.CONSTRAINT_VIOLATED,
+    return new KeyInTheWay(
+        Objects.requireNonNull(catalog.key(vertex.label())),
         "A `%s` node must have the property `%s`, its key, %s"
             .formatted(
                 catalog.labels().name(vertex.label()),
@@ -324,7 +330,7 @@ public final class Entities {
     }
     List<VertexId> keyed =
         vertices.stream()
-            .filter(vertex -> execution.catalog().key(vertex.label()) != null)
+            .filter(vertex -> execution.catalog().hasOrHadKey(vertex.label()))
             .toList();
     load(keyed);
     for (VertexId vertex : keyed) {

@@ -114,7 +114,7 @@ public final class Mutations {
     entities.keyGiven(standIn, vertex);
     unique.forget(standIn);
     unique.creating(vertex);
-    writes.putVertex(vertex, stamped(row));
+    writes.putVertex(vertex, keyedRow(vertex, row));
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
       unique.moved(edge);
@@ -127,10 +127,14 @@ public final class Mutations {
   public void createVertex(VertexId vertex, PropertyMap row) {
     int marks = 0;
     for (int i = 0; i < row.size(); i++) {
-      marks += isHidden(row.keyAt(i)) ? 1 : 0;
+      String name = execution.catalog().properties().name(row.keyAt(i));
+      if (LabelMarks.isMark(name)) {
+        LabelMarks.requireNoKey(LabelMarks.labelOf(name), execution.catalog());
+        marks++;
+      }
     }
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
-    writes.putVertex(vertex, keyed ? stamped(row) : row);
+    writes.putVertex(vertex, keyed ? keyedRow(vertex, row) : row);
     unique.creating(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
@@ -219,7 +223,12 @@ public final class Mutations {
                       IntStream.range(0, patch.size())
                           .filter(i -> patch.valueAt(i) == null)
                           .map(patch::keyAt));
-      stored = effective(row, stored, property -> replace && !isHidden(property));
+      int key =
+          entities.isKeyless(vertex)
+              ? Catalog.UNKNOWN
+              : execution.catalog().keyProperty(vertex.label());
+      stored =
+          effective(row, stored, property -> replace && !isHidden(property) && property != key);
       guard.updating(vertex, entities::labels, stored);
     }
     if (stored.size() == 0) {
@@ -263,11 +272,14 @@ public final class Mutations {
     String carrier = execution.catalog().labels().name(vertex.label());
     PropertyMap patch = PropertyMap.EMPTY;
     for (String label : labels) {
-
       if (entities.labels(vertex).contains(label) != present) {
-        LabelMarks.requireNoKey(label, execution.catalog());
         if (present) {
           guard.gaining(vertex, entities.labels(vertex), label);
+        }
+        if (LabelMarks.hasKey(label, execution.catalog())) {
+          // A write that is forbidden must not release the key.
+          guard.relabelling(vertex, label, present);
+          LabelMarks.requireNoKey(label, execution.catalog());
         }
         patch = withMark(patch, carrier, label, present);
       }
@@ -396,7 +408,16 @@ public final class Mutations {
     return execution.names().property(name);
   }
 
-  /** The row of a new vertex with a key. A statement's vertices share one stamp. */
+  /** The row of a new vertex with a key. It repeats one that is being released (U13). */
+  private PropertyMap keyedRow(VertexId vertex, PropertyMap row) {
+    Catalog catalog = execution.catalog();
+    return stamped(
+        catalog.successorOfKey(vertex.label()) == null
+            ? row
+            : row.with(catalog.keyProperty(vertex.label()), vertex.keyValue()));
+  }
+
+  /** A statement's vertices share one stamp. */
   private PropertyMap stamped(PropertyMap row) {
     int token = CreationStamps.token(execution.catalog());
     if (token == Catalog.UNKNOWN) {

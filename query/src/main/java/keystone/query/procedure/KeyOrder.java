@@ -3,6 +3,7 @@ package keystone.query.procedure;
 import java.util.List;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.Level;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -13,8 +14,8 @@ import keystone.query.graph.Read;
 
 /**
  * The order in which SHOW CONSTRAINTS lists keys. The {@code <apply/>} of neo4j-migrations drops
- * constraints in that order, and fails at a key with vertices. With those first, it has then
- * dropped nothing. A database that the library has never used is not read for this.
+ * constraints in that order, and below level 3 fails at a key with vertices. With those first, it
+ * has then dropped nothing. A database that the library has never used is not read for this.
  */
 final class KeyOrder {
   /** That library keeps a vertex of this label just while it runs. */
@@ -26,7 +27,9 @@ final class KeyOrder {
 
   static Stream<Catalog.Key> of(Catalog catalog, Execution execution) {
     int lock = catalog.labels().token(MIGRATION_LOCK);
-    if (lock == Catalog.UNKNOWN || !hasVertices(lock, execution)) {
+    if (lock == Catalog.UNKNOWN
+        || execution.graph().isAt(Level.THIRD)
+        || !hasVertices(lock, execution)) {
       return catalog.keys().stream();
     }
     List<Catalog.Key> used =

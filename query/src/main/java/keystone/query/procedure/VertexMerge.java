@@ -17,6 +17,7 @@ import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.KeyInTheWay;
 import keystone.model.value.EdgeValue;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
@@ -195,8 +196,12 @@ final class VertexMerge {
         if (vertex != null) {
           return vertex;
         }
-        throw new KeystoneException(
-            ErrorCode.CONSTRAINT_VIOLATED,
+        execution
+            .graph()
+            .writeGuard()
+            .updating(first, entities::labels, PropertyMap.EMPTY.with(key.property(), true));
+        throw new KeyInTheWay(
+            key,
             "`%1$s` is the key of `%2$s` nodes, so it must stay one integer or string. Use {properties: {`%1$s`: 'discard', `.*`: 'combine'}}"
                 .formatted(name, label));
       }

@@ -1,10 +1,14 @@
 package keystone.query.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
@@ -12,6 +16,7 @@ import keystone.model.PropertyMap;
 import keystone.model.Strings;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -142,16 +147,24 @@ public final class Creation {
     int label = element.label();
     int key = execution.catalog().keyProperty(label);
     VertexColumn made = new VertexColumn(batch.size());
+    Iterator<VertexId> spare =
+        key == Catalog.UNKNOWN && execution.catalog().hadKey(label)
+            ? unusedIds(label, batch.size()).iterator()
+            : null;
     for (int row = 0; row < batch.size(); row++) {
       execution.checkpointAt(row);
       PropertyMap properties =
           element.marks().patched(element.properties().ofNewElement(execution, values, row));
       VertexId vertex;
       if (key == Catalog.UNKNOWN) {
-        vertex = VertexId.of(label, execution.graph().newId());
+        vertex = spare != null ? spare.next() : VertexId.of(label, execution.graph().newId());
       } else if (properties.get(key) == null) {
         vertex = execution.mutations().newKeyless(label);
       } else {
+        if (!(properties.get(key) instanceof Long || properties.get(key) instanceof String)) {
+          // A write that is forbidden must not release the key.
+          execution.graph().writeGuard().creating(VertexId.of(label, 0), properties);
+        }
         vertex = keyed(label, properties.get(key));
         properties = properties.without(key);
       }
@@ -162,6 +175,24 @@ public final class Creation {
       made.add(vertex);
     }
     return made;
+  }
+
+  /** For a label whose older vertices have keys that were not generated (U14). */
+  private List<VertexId> unusedIds(int label, int count) {
+    List<VertexId> unused = new ArrayList<>(count);
+    while (unused.size() < count) {
+      VertexColumn offered = new VertexColumn(count - unused.size());
+      for (int i = unused.size(); i < count; i++) {
+        offered.add(
+            VertexId.of(label, execution.catalog().generatedKey(label, execution.graph().newId())));
+      }
+      BitSet taken = existing(offered);
+      IntStream.range(0, offered.size())
+          .filter(at -> !taken.get(at))
+          .forEach(at -> unused.add(offered.get(at)));
+      execution.checkpoint();
+    }
+    return unused;
   }
 
   private Column edges(NewElement.NewEdge element, Column[] values, Batch batch) {
@@ -230,14 +261,24 @@ public final class Creation {
     if (keyed.size() == 0) {
       return;
     }
+    int taken = existing(keyed).nextSetBit(0);
+    if (taken >= 0) {
+      throw alreadyExists(keyed.get(taken));
+    }
+  }
+
+  /** The positions of those that exist, be they hidden from the user. */
+  private BitSet existing(VertexColumn ids) {
+    BitSet found = new BitSet(0);
     try (Read read =
-        execution.openUnfiltered(ReadSpec.Fetch.EXISTENCE, ReadInput.of(keyed), Guess.ABSENT)) {
+        execution.openUnfiltered(ReadSpec.Fetch.EXISTENCE, ReadInput.of(ids), Guess.ABSENT)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        if (rows.groupCount() > 0) {
-          throw alreadyExists(keyed.get(rows.input(0)));
+        for (int group = 0; group < rows.groupCount(); group++) {
+          found.set(rows.input(group));
         }
       }
     }
+    return found;
   }
 
   private boolean isKeyed(VertexId vertex) {
@@ -251,30 +292,29 @@ public final class Creation {
       throw new KeystoneException(ErrorCode.ARGUMENT, "A key cannot hold half of a surrogate pair");
     }
     if (vertex == null) {
-      throw violation(
+      throw new KeyInTheWay(
+          requireNonNull(execution.catalog().key(label)),
+          ErrorCode.CONSTRAINT_VIOLATED,
           GqlStatus.INVALID_DATA,
-          label,
-          "A `%s` node must have the property `%s`, its key, and it must be an integer or a string",
-          "");
+          aboutKey(
+              label,
+              "A `%s` node must have the property `%s`, its key, and it must be an integer or a string"));
     }
     return vertex;
   }
 
   private KeystoneException alreadyExists(VertexId vertex) {
     String key = vertex.text() == null ? Long.toString(vertex.key()) : "'" + vertex.text() + "'";
-    return violation(
-        GqlStatus.NOT_UNIQUE,
-        vertex.label(),
-        "A node already exists with label `%s` and property `%s` = ",
-        key);
-  }
-
-  private KeystoneException violation(GqlStatus status, int label, String template, String suffix) {
-    Catalog catalog = execution.catalog();
-    String key = catalog.properties().name(catalog.keyProperty(label));
     return new KeystoneException(
         ErrorCode.CONSTRAINT_VIOLATED,
-        status,
-        template.formatted(catalog.labels().name(label), key) + suffix);
+        GqlStatus.NOT_UNIQUE,
+        aboutKey(vertex.label(), "A node already exists with label `%s` and property `%s` = ")
+            + key);
+  }
+
+  private String aboutKey(int label, String template) {
+    Catalog catalog = execution.catalog();
+    return template.formatted(
+        catalog.labels().name(label), catalog.properties().name(catalog.keyProperty(label)));
   }
 }

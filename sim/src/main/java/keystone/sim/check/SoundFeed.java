@@ -217,16 +217,21 @@ final class SoundFeed {
         "labels",
         LabelMarks.labelsOf(vertex.label(), requireNonNull(row), catalog),
         "keys",
-        key(vertex).isEmpty()
+        key(vertex, requireNonNull(row)).isEmpty()
             ? Map.of()
-            : Map.of(catalog.labels().name(vertex.label()), List.of(key(vertex))));
+            : Map.of(catalog.labels().name(vertex.label()), List.of(key(vertex, row))));
   }
 
-  private Map<String, Object> key(VertexId vertex) {
-    int property = catalog.keyProperty(vertex.label());
-    return property == Catalog.UNKNOWN
+  /** The keys that the workload has released are strings, and none is ever removed. */
+  private Map<String, Object> key(VertexId vertex, PropertyMap row) {
+    int property = catalog.propertiesInIds(vertex.label()).findFirst().orElse(Catalog.UNKNOWN);
+    Object value =
+        catalog.key(vertex.label()) != null
+            ? vertex.keyValue()
+            : row.get(property) != null ? row.get(property) : vertex.text();
+    return property == Catalog.UNKNOWN || value == null
         ? Map.of()
-        : Map.of(catalog.properties().name(property), vertex.keyValue());
+        : Map.of(catalog.properties().name(property), value);
   }
 
   private @Nullable Object state(Change change, @Nullable PropertyMap row) {
@@ -241,7 +246,7 @@ final class SoundFeed {
     if (change instanceof Change.EdgeChange) {
       return Map.of("properties", properties);
     }
-    properties.putAll(key(change.vertex()));
+    properties.putAll(key(change.vertex(), row));
     return Map.of(
         "properties",
         properties,

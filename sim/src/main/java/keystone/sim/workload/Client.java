@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.CommonValue;
@@ -35,7 +36,8 @@ public record Client(Database database, History history, RandomGenerator random)
 
   /** Declares the keys and opens the accounts. Call it before any fault. */
   public boolean setUp() {
-    for (String statement : Write.SCHEMA) {
+    for (String statement :
+        Stream.concat(Write.SCHEMA.stream(), Handles.SCHEMA.stream()).toList()) {
       try (Transaction transaction = database.begin(TransactionOptions.DEFAULT)) {
         transaction.runAndCommit(transaction.prepare(statement), Map.of(), IGNORE);
       }

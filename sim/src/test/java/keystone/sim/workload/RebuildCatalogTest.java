@@ -40,9 +40,14 @@ final class RebuildCatalogTest extends RebuildFixture {
    */
   private static final Map<String, Function<Catalog, Object>> FITTED =
       Map.of(
-          "keys", Catalog::keys,
-          "timeProperties", Catalog::timeProperties,
-          "indexes", Catalog::indexes);
+          "keys",
+          Catalog::keys,
+          "formerKeys",
+          Catalog::formerKeys,
+          "timeProperties",
+          Catalog::timeProperties,
+          "indexes",
+          Catalog::indexes);
 
   /** These start again (Q5). */
   private static final Map<String, Function<Catalog, Object>> RESTARTED =

@@ -236,6 +236,21 @@ final class RebuildTest extends RebuildFixture {
   }
 
   @Test
+  void verticesComeBackWithAKeyThatHasBeenReleasedSince() {
+    run("CREATE CONSTRAINT k FOR (b:B) REQUIRE b.id IS UNIQUE");
+    run("UNWIND range(1, 40) AS i CREATE (:B {id: i, said: i})");
+    simulation.runFor(Duration.ofSeconds(5));
+    isLost = (_, message) -> message instanceof ShardOrder;
+    run("CREATE (:B)");
+    loseDisks(victims);
+    isLost = (_, _) -> false;
+
+    rebuild();
+
+    assertThat(run("MATCH (b:B) WHERE b.id = b.said RETURN count(*)")).containsExactly(40L);
+  }
+
+  @Test
   void eventsKeepTheirKeysWhileAConstraintIsBuiltAgain() {
     run("CREATE CONSTRAINT pair FOR (a:A) REQUIRE (a.u, a.id) IS KEY");
     loseDisks(victims);

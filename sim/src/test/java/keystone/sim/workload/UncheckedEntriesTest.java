@@ -180,7 +180,8 @@ final class UncheckedEntriesTest {
         own.locks(),
         own.fenceHistory(),
         own.feed(),
-        own.access());
+        own.access(),
+        own.formerKeys());
   }
 
   private void loseEntry(String constraint, List<Long> values) {

@@ -431,6 +431,9 @@ public sealed interface SessionCommand {
       case 96 -> new DropCheckpoint(in.readVarLong(), in.readString());
       case 97 -> new UniqueCommand.RevealUnique(in.readVarInt());
       case 98 -> new KeepKey(VertexId.read(in), PropertyMap.read(in));
+      case 76 ->
+          new UniqueCommand.ReleaseKey(
+              new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt(), in.readBoolean()));
       case 75 -> new UniqueCommand.PublishUnique(in.readVarInt());
       case 71 -> new UniqueCommand.DropUnique(in.readVarInt(), in.readBoolean());
       case 72 -> new UniqueCommand.AssignUnique(in.readVarInt(), in.readBoolean());

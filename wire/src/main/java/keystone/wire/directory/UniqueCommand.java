@@ -1,6 +1,7 @@
 package keystone.wire.directory;
 
 import java.util.List;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
 import keystone.model.io.ByteWriter;
@@ -52,6 +53,21 @@ public sealed interface UniqueCommand extends SessionCommand.OfCatalogPart {
     public void write(ByteWriter out) {
       out.writeByte(97);
       out.writeVarInt(id);
+    }
+  }
+
+  /**
+   * Starts the build of a constraint that takes a key's place once it is ready (U12), unless that
+   * has been started, or the key has gone. The result's value is its id, or else 0. From level 3.
+   */
+  record ReleaseKey(Catalog.Key key) implements UniqueCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(76);
+      out.writeString(key.name());
+      out.writeVarInt(key.label());
+      out.writeVarInt(key.property());
+      out.writeBoolean(key.saysKey());
     }
   }
 

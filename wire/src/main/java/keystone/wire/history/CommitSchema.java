@@ -9,7 +9,9 @@ import java.util.function.Predicate;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
+import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -73,12 +75,22 @@ public record CommitSchema(
   public static CommitSchema of(Catalog catalog) {
     return new CommitSchema(
         catalog.uniques().stream()
-            .filter(each -> each.hasHeld() && each.type().kind() == ConstraintType.Kind.KEY)
+            .filter(each -> each.hasHeld() && identifies(each, catalog))
             .map(each -> new Key(each.type().onEdges(), each.label(), each.properties()))
             .toList(),
         catalog.properties().names().size(),
         List.of(),
         List.of());
+  }
+
+  /** Consumers that have gone by a label's key can go on doing so after its release. */
+  private static boolean identifies(Unique unique, Catalog catalog) {
+    return unique.type().kind() == ConstraintType.Kind.KEY
+        || (unique.type().equals(ConstraintType.UNIQUE_VERTICES)
+            && unique.properties().size() == 1
+            && catalog
+                .formerKeys()
+                .contains(new FormerKey(unique.label(), unique.properties().getFirst())));
   }
 
   /** That for changes that write these marks, and so may bring any element into sight. */
