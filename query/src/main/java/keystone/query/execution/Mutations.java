@@ -450,6 +450,7 @@ public final class Mutations {
     }
     Object value = patch.get(key);
     if (entities.setKeyRemoved(vertex, value == null) && patch.indexOf(key) < 0) {
+      guard.updating(vertex, entities::labels, PropertyMap.EMPTY.with(key, null));
       count(Counter.PROPERTIES_SET, 1);
     }
     if (value != null && !vertex.equals(execution.vertexOfKey(vertex.label(), value))) {
