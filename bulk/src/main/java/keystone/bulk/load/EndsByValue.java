@@ -40,7 +40,7 @@ final class EndsByValue {
                 .toList();
     if (constraint != null && !entries.isEmpty() && !constraint.isComplete()) {
       throw new BulkException(
-          "edges' ends are found by the constraint %s, which is still being built or checked. Run the import again after CALL db.awaitIndexes()."
+          "edges' ends are found by the constraint %s, which is still being built or checked. Run the import again once that has ended."
               .formatted(constraint.name()));
     }
     this.owners = entries.isEmpty() ? Map.of() : target.ownersOf(entries);
