@@ -9,6 +9,7 @@ import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.FormerKey;
 import keystone.model.change.Change;
 import keystone.sim.workload.Parcels;
 import keystone.sim.workload.Write;
@@ -32,7 +33,8 @@ public final class CommitOrder {
         if (change instanceof Change.PutVertex put
             && put.vertex().label() < Catalog.FIRST_INTERNAL_LABEL
             && put.vertex().text() == null
-            && put.vertex().key() >= Write.FIRST_NUMBER) {
+            && put.vertex().key() >= Write.FIRST_NUMBER
+            && put.vertex().key() < FormerKey.FIRST_GENERATED) {
           undecided
               .computeIfAbsent(prepare.id(), _ -> new TreeMap<>())
               .put(put.vertex().key(), runOf(put.properties()));
