@@ -93,7 +93,7 @@ final class CatalogChangesTest {
 
   @Test
   void aBatchThatTheNewSchemaForbidsEndsTheStatement() {
-    beforeSecondBatch("CREATE CONSTRAINT FOR (l:Loan) REQUIRE l.id IS UNIQUE");
+    beforeSecondBatch("CREATE CONSTRAINT FOR (l:Loan) REQUIRE l.id IS KEY");
     assertThatExceptionOfType(KeystoneException.class)
         .isThrownBy(() ->
             database.run(
