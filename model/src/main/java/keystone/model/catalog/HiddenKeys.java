@@ -23,17 +23,19 @@ public final class HiddenKeys {
       return labels;
     }
     List<LabelMarks.Mark> marks = LabelMarks.all(catalog.labels(), catalog.properties());
-    for (Catalog.Key key : catalog.keys()) {
-      Set<String> names = new HashSet<>(Set.of(catalog.labels().name(key.label())));
-      marks.stream()
-          .filter(mark -> mark.carrier() == key.label())
-          .forEach(mark -> names.add(mark.label()));
-      Key named =
-          new Key(
-              catalog.labels().name(key.label()), names, catalog.properties().name(key.property()));
-      labels.set(key.label(), catalog.access().roles().stream().anyMatch(named::isHiddenBy));
-    }
+    catalog.keys().forEach(key -> note(key.label(), key.property(), catalog, marks, labels));
+    catalog.formerKeys().forEach(key -> note(key.label(), key.property(), catalog, marks, labels));
     return labels;
+  }
+
+  private static void note(
+      int label, int property, Catalog catalog, List<LabelMarks.Mark> marks, BitSet hidden) {
+    Set<String> names = new HashSet<>(Set.of(catalog.labels().name(label)));
+    marks.stream().filter(mark -> mark.carrier() == label).forEach(mark -> names.add(mark.label()));
+    Key named = new Key(catalog.labels().name(label), names, catalog.properties().name(property));
+    if (catalog.access().roles().stream().anyMatch(named::isHiddenBy)) {
+      hidden.set(label);
+    }
   }
 
   /** A label's key, with all the labels that its vertices can have. */
