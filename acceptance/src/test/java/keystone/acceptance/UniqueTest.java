@@ -26,7 +26,7 @@ class UniqueTest {
 
   @Test
   void noStatementMakesADuplicate() {
-    CLUSTER.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS UNIQUE");
+    CLUSTER.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS KEY");
     CLUSTER.query("CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE");
     CLUSTER.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE (p.bank, p.number) IS UNIQUE");
     CLUSTER.query(

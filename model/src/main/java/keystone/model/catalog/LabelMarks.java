@@ -114,6 +114,14 @@ public final class LabelMarks {
     return catalog.key(catalog.labels().token(label)) != null;
   }
 
+  /** As {@link #requireNoKey}, for a key that was declared with IS KEY. */
+  public static void requireNoDeclaredKey(String label, Catalog catalog) {
+    Catalog.Key key = catalog.key(catalog.labels().token(label));
+    if (key != null && key.saysKey()) {
+      requireNoKey(label, catalog);
+    }
+  }
+
   /** Refuses a label that has a key, as one to be added or removed. */
   public static void requireNoKey(String label, Catalog catalog) {
     Catalog.Key key = catalog.key(catalog.labels().token(label));

@@ -14,7 +14,6 @@ import keystone.cypher.ast.PathPattern;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Slot;
@@ -126,11 +125,8 @@ final class CreatePlanner {
     PropertyMap marks = PropertyMap.EMPTY;
     for (String other : names) {
       if (!other.equals(identifying)) {
-        Catalog.Key key = context.catalog.key(context.catalog.labels().token(other));
         // Any other key is released, but only for a vertex that is really created.
-        if (key != null && key.saysKey()) {
-          LabelMarks.requireNoKey(other, context.catalog);
-        }
+        LabelMarks.requireNoDeclaredKey(other, context.catalog);
         marks = marks.with(context.propertyToWrite(LabelMarks.name(identifying, other)), true);
       }
     }
