@@ -1,5 +1,6 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -155,7 +156,7 @@ class KeyReleaseTest {
     int id = (int) cluster.administer(own -> own.change(new UniqueCommand.ReleaseKey(key))).value();
     // One slice stays taken, so the others are done while the key stands.
     cluster.administer(own -> own.change(slice(id, UniqueCommand.MarkSlices.Step.TAKE)));
-    cluster.runUntil(() -> cluster.catalog().unique(id).percent() == 99);
+    cluster.runUntil(() -> requireNonNull(cluster.catalog().unique(id)).percent() == 99);
 
     assertThat(run(ALL)).isEqualTo(before);
     assertThat(run("MATCH (p {mail: 'm1'}) RETURN properties(p)")).isEqualTo("[{mail=m1, n=1}]");
