@@ -47,9 +47,14 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
       return null;
     }
     String property = made.properties().getFirst();
-    return catalog.keyProperty(catalog.labels().token(made.label()))
-            != catalog.properties().token(property)
-        ? null
+    Catalog.Key key = catalog.key(catalog.labels().token(made.label()));
+    if (key == null || key.property() != catalog.properties().token(property)) {
+      return null;
+    }
+    return !key.yieldsToWrites()
+        ? ("`%s` is now the key of `%s`: every such node must have it, as an integer or a string, and cannot change it."
+                + " To make it only unique, drop the constraint and create it with OPTIONS {key: false}.")
+            .formatted(property, made.label())
         : ("`%s` is now the key of `%s`, and so is part of each such node's id. The first write that changes it or leaves it out"
                 + " waits until the label has been rebuilt without a key. Say IS KEY to refuse such writes, or OPTIONS {key: false} to have no key.")
             .formatted(property, made.label());

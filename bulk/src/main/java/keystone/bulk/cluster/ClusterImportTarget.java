@@ -185,7 +185,7 @@ public class ClusterImportTarget implements ImportTarget {
     Catalog.Key usual = usualKey(label, property, catalog);
     Catalog.Key key =
         new Catalog.Key(
-            freeName(usual.name(), takenNames(catalog)), label, property, usual.saysKey());
+            freeName(usual.name(), takenNames(catalog)), label, property, usual.origin());
     try {
       session.run(cluster -> cluster.declareKey(heldFence(), key));
     } catch (KeystoneException e) {

@@ -5,6 +5,7 @@ import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.io.Level;
 import keystone.wire.directory.SessionCommand;
 
 /** A cluster as the import of an export sees it: by the export's {@link NameEscapes spellings}. */
@@ -45,8 +46,14 @@ final class ExportImportTarget extends ClusterImportTarget {
     return manifest.schema().keys().stream()
         .filter(key -> key.label().equals(catalog.labels().name(label)))
         .findAny()
-        .map(key -> new Catalog.Key(key.name(), label, property, key.saysKey()))
+        .map(key -> new Catalog.Key(key.name(), label, property, storable(key.origin())))
         .orElseGet(() -> super.usualKey(label, property, catalog));
+  }
+
+  private Catalog.Key.Origin storable(Catalog.Key.Origin origin) {
+    return origin == Catalog.Key.Origin.IS_UNIQUE && !Level.THIRD.isIn(session.level())
+        ? Catalog.Key.Origin.IMPLIED
+        : origin;
   }
 
   private static List<String> unescaped(List<String> spellings) {

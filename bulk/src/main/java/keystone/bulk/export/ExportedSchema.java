@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * spelled as in its files.
  *
  * <pre>
- * key,NAME,LABEL,PROPERTY,whether it says IS KEY
+ * key,NAME,LABEL,PROPERTY,whether it says IS KEY[,yields]
  * unique,NAME,LABEL,PROPERTY...
  * constraint,NAME,KIND,whether it is on edges,VALUE_TYPE,LABEL_OR_TYPE,PROPERTY...
  * node-index,NAME,LABEL,PROPERTY...
@@ -30,7 +30,27 @@ import org.jspecify.annotations.Nullable;
  */
 record ExportedSchema(
     List<Key> keys, List<Constraint> constraints, List<Rule> rules, List<Time> times) {
-  record Key(String name, String label, String property, boolean saysKey) {}
+  record Key(String name, String label, String property, Catalog.Key.Origin origin) {
+    private static final String YIELDS = "yields";
+
+    static Key read(List<String> row) {
+      Catalog.Key.Origin unsaid =
+          row.size() > 5 && row.get(5).equals(YIELDS)
+              ? Catalog.Key.Origin.IS_UNIQUE
+              : Catalog.Key.Origin.IMPLIED;
+      return new Key(
+          row.get(1),
+          row.get(2),
+          row.get(3),
+          Boolean.parseBoolean(row.get(4)) ? Catalog.Key.Origin.IS_KEY : unsaid);
+    }
+
+    List<String> cells() {
+      return row(
+          List.of("key", name, label, property, origin == Catalog.Key.Origin.IS_KEY),
+          origin == Catalog.Key.Origin.IS_UNIQUE ? List.of(YIELDS) : List.of());
+    }
+  }
 
   record Constraint(String name, ConstraintType type, String labelOrType, List<String> properties) {
     static Constraint of(Unique unique, Catalog catalog) {
@@ -123,7 +143,7 @@ record ExportedSchema(
                     key.name(),
                     catalog.labels().name(key.label()),
                     catalog.properties().name(key.property()),
-                    key.saysKey()))
+                    key.origin()))
             .toList(),
         catalog.uniques().stream()
             .filter(Unique::isReady)
@@ -151,9 +171,7 @@ record ExportedSchema(
             new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (List<String> row : rows) {
       switch (row.getFirst()) {
-        case "key" ->
-            schema.keys.add(
-                new Key(row.get(1), row.get(2), row.get(3), Boolean.parseBoolean(row.get(4))));
+        case "key" -> schema.keys.add(Key.read(row));
         case "unique", "constraint" -> schema.constraints.add(Constraint.read(row));
         case "time" ->
             schema.times.add(
@@ -174,8 +192,7 @@ record ExportedSchema(
 
   List<List<String>> rows() {
     List<List<String>> rows = new ArrayList<>();
-    keys.forEach(key ->
-        rows.add(row(List.of("key", key.name, key.label, key.property, key.saysKey), List.of())));
+    keys.forEach(key -> rows.add(key.cells()));
     constraints.forEach(constraint -> rows.add(constraint.cells()));
     rules.forEach(rule -> rows.add(rule.cells()));
     times.forEach(time ->

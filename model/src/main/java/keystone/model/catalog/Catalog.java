@@ -12,6 +12,7 @@ import keystone.model.KeystoneException;
 import keystone.model.access.AccessPolicy;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,14 +103,40 @@ public record Catalog(
         List.of());
   }
 
-  /**
-   * The constraint that makes a property the key of a label's vertices.
-   *
-   * @param saysKey whether it was declared with IS KEY, so that no write releases it
-   */
-  public record Key(String name, int label, int property, boolean saysKey) {
+  /** The constraint that makes a property the key of a label's vertices. */
+  public record Key(String name, int label, int property, Origin origin) {
+    /** Their order is that of the stored codes. */
+    public enum Origin {
+      /** An import, or IS UNIQUE below level 3. The catalog does not tell those apart. */
+      IMPLIED,
+      IS_KEY,
+      IS_UNIQUE;
+
+      public static Origin read(ByteReader in) {
+        int code = in.readByte();
+        if (code < 0 || code >= values().length) {
+          throw new FormatException("a key has the unknown origin " + code);
+        }
+        return values()[code];
+      }
+
+      @SuppressWarnings("EnumOrdinal")
+      public void write(ByteWriter out) {
+        out.writeByte(ordinal());
+      }
+    }
+
     public Key(String name, int label, int property) {
-      this(name, label, property, false);
+      this(name, label, property, Origin.IMPLIED);
+    }
+
+    public boolean saysKey() {
+      return origin == Origin.IS_KEY;
+    }
+
+    /** Whether a write that it is in the way of releases it (U12). */
+    public boolean yieldsToWrites() {
+      return origin == Origin.IS_UNIQUE;
     }
   }
 

@@ -9,8 +9,8 @@ import keystone.model.io.FormatException;
 /**
  * A catalog's bytes: its fields in order. Format 1 starts with the version, which is never
  * negative. Later ones start with their number, negated. Since format 3 the indexes' names follow
- * the version. Format 5 adds the first located edge, and format 6 the former keys. Each is written
- * only once there is any, which takes format level 3.
+ * the version. Format 5 adds the first located edge, and format 6 former keys and keys that yield
+ * to writes. Each is written only once there is any, which takes format level 3.
  */
 final class CatalogFormat {
   private static final int FORMAT = 6;
@@ -36,7 +36,7 @@ final class CatalogFormat {
                 from.readString(),
                 from.readVarInt(),
                 from.readVarInt(),
-                format >= 3 && from.readBoolean())),
+                format < 3 ? Catalog.Key.Origin.IMPLIED : Catalog.Key.Origin.read(from))),
         in.readList(TimeProperty::read),
         in.readList(from ->
             new Catalog.Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
@@ -54,7 +54,10 @@ final class CatalogFormat {
   }
 
   static void write(Catalog catalog, ByteWriter out) {
-    int format = !catalog.formerKeys().isEmpty() ? FORMAT : catalog.firstLocatedEdge() != 0 ? 5 : 4;
+    boolean releases =
+        !catalog.formerKeys().isEmpty()
+            || catalog.keys().stream().anyMatch(Catalog.Key::yieldsToWrites);
+    int format = releases ? FORMAT : catalog.firstLocatedEdge() != 0 ? 5 : 4;
     out.writeVarLong(-format);
     out.writeVarLong(catalog.version());
     Tokens indexNames = new Tokens(catalog.indexes().stream().map(Index::name).distinct().toList());
@@ -69,7 +72,7 @@ final class CatalogFormat {
           to.writeString(key.name());
           to.writeVarInt(key.label());
           to.writeVarInt(key.property());
-          to.writeBoolean(key.saysKey());
+          key.origin().write(to);
         });
     out.writeList(catalog.timeProperties(), TimeProperty::write);
     out.writeList(

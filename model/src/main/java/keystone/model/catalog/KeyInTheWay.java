@@ -32,8 +32,8 @@ public final class KeyInTheWay extends KeystoneException {
     return key;
   }
 
-  /** One that was declared with IS KEY gives way only to its own drop. */
+  /** Any key gives way to a command that names it. */
   public boolean givesWay() {
-    return !key.saysKey() || code() == ErrorCode.CONSTRAINT_DROP_FAILED;
+    return key.yieldsToWrites() || code() == ErrorCode.CONSTRAINT_DROP_FAILED;
   }
 }

@@ -114,10 +114,10 @@ public final class LabelMarks {
     return catalog.key(catalog.labels().token(label)) != null;
   }
 
-  /** As {@link #requireNoKey}, for a key that was declared with IS KEY. */
-  public static void requireNoDeclaredKey(String label, Catalog catalog) {
+  /** As {@link #requireNoKey}, for a key that no write releases. */
+  public static void requireNoFirmKey(String label, Catalog catalog) {
     Catalog.Key key = catalog.key(catalog.labels().token(label));
-    if (key != null && key.saysKey()) {
+    if (key != null && !key.yieldsToWrites()) {
       requireNoKey(label, catalog);
     }
   }

@@ -9,8 +9,8 @@ import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client is told of names that do not exist, with Neo4j's codes, of late edges and of new
- * keys; or that it is not told.
+ * How a client is told of names that do not exist, with Neo4j's codes, of late edges and of new and
+ * released keys; or that it is not told.
  *
  * @param asStatuses from Bolt 5.6 they are GQL statuses, and before that notifications
  */
@@ -56,7 +56,10 @@ public record Warnings(boolean asStatuses, Object leastSeverity, List<?> disable
   /** Whether {@link #write} should be called for this summary. */
   boolean reports(Summary summary) {
     return !leastSeverity.equals("OFF")
-        && (!summary.warnings().isEmpty() || summary.notice() != null || summary.lateEdges() > 0)
+        && (!summary.warnings().isEmpty()
+            || summary.notice() != null
+            || !summary.releases().isEmpty()
+            || summary.lateEdges() > 0)
         && !wanted(summary).isEmpty();
   }
 
@@ -71,6 +74,10 @@ public record Warnings(boolean asStatuses, Object leastSeverity, List<?> disable
     return Stream.of(
             summary.warnings().stream().map(Warnings::unknown),
             Stream.of(summary.lateEdges()).filter(edges -> edges > 0).map(Warnings::late),
+            summary.releases().stream()
+                .map(text ->
+                    new Warning(
+                        "01000", "KeyReleasedWarning", GENERIC, "A key was released", text)),
             Stream.ofNullable(summary.notice())
                 .map(text ->
                     new Warning(

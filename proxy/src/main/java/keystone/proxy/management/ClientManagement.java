@@ -32,6 +32,7 @@ import keystone.proxy.retry.RetryReason;
 import keystone.proxy.retry.WaitEnded;
 import keystone.proxy.schema.CatalogCommit;
 import keystone.proxy.schema.ExpiryChanges;
+import keystone.proxy.schema.KeyRelease;
 import keystone.proxy.schema.SchemaChanges;
 import keystone.proxy.system.Administration;
 import keystone.query.gds.ProjectedGraphs;
@@ -71,6 +72,12 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     try (Administration administration = services.administer()) {
       return new SchemaChanges(administration, attempt.draft()).add(command);
     }
+  }
+
+  @Override
+  public void releaseKey(String name) {
+    new SchemaRights(rights(), attempt).require(new SchemaCommand.DropConstraint(name, false));
+    KeyRelease.demand(name, attempt.catalog(), attempt.draftCatalog());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package keystone.proxy.schema;
 
+import java.util.function.Consumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -11,20 +12,44 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.UniqueCommand;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns a key into an ordinary constraint, for a statement that it is in the way of (U12). Once
  * begun, that goes on whatever becomes of the statement.
  *
  * @param statement its end stops the wait
+ * @param user who ran it, for the log
  */
-public record KeyRelease(Administration administration, Lifeline statement) {
+public record KeyRelease(Administration administration, Lifeline statement, String user) {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyRelease.class);
   private static final long PAUSE_NANOS = UniqueBuilds.PAUSE_NANOS / 10;
+
+  /** For a command that asks for a release. It runs again afterwards, and then returns. */
+  public static void demand(String name, Catalog committed, Catalog drafted) {
+    for (Catalog.Key key : committed.keys()) {
+      if (key.name().equals(name) && drafted.keys().contains(key)) {
+        throw new KeyInTheWay(
+            key, ErrorCode.CONSTRAINT_DROP_FAILED, "The constraint " + name + " is still a key");
+      }
+    }
+    if (drafted.unique(name) == null) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_DROP_FAILED, "There is no committed key named " + name);
+    }
+  }
 
   /** Throws what the client is to get if the key stays. */
   public static void requireAllowed(KeyInTheWay refusal, ClusterImage cluster) {
     if (!refusal.givesWay()) {
-      throw refusal;
+      throw new KeystoneException(
+          refusal.code(),
+          "%s. CALL keystone.releaseKey('%s') turns the key into an ordinary constraint, which makes lookups slower"
+              .formatted(
+                  refusal.getMessage(),
+                  refusal.key().name().replace("\\", "\\\\").replace("'", "\\'")),
+          refusal);
     }
     if (!cluster.has(Level.THIRD)) {
       throw new KeystoneException(
@@ -34,12 +59,27 @@ public record KeyRelease(Administration administration, Lifeline statement) {
     }
   }
 
-  /** Returns once the label no longer has that key. */
-  public void complete(Catalog.Key key) {
+  /**
+   * Returns once the label no longer has that key.
+   *
+   * @param client hears of the release as soon as that has begun, since the wait may fail
+   */
+  public void complete(KeyInTheWay refusal, Consumer<String> client) {
+    Catalog.Key key = refusal.key();
     Catalog catalog = administration.latestCatalog();
     for (; catalog.keys().contains(key); catalog = administration.latestCatalog()) {
       statement.check();
       int started = catalog.successorOfKey(key.label()) == null ? begin(key) : 0;
+      String told =
+          "The constraint `%s` stops being the key of `%s` for good, so lookups by `%s` are slower, and ranges need an index."
+              .formatted(
+                  key.name(),
+                  catalog.labels().name(key.label()),
+                  catalog.properties().name(key.property()));
+      client.accept(told);
+      if (started != 0) {
+        LOG.warn("{} A statement of the user '{}' met this: {}", told, user, refusal.getMessage());
+      }
       if (started == 0 || !tryToBuild(started)) {
         statement.sleepForJob(PAUSE_NANOS);
       }

@@ -12,6 +12,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.Unique;
+import keystone.model.io.Level;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
@@ -58,8 +59,7 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
     if (create.mayBeKey()
         && catalog.key(label) == null
         && new KeyChanges(administration).isUnused(label, catalog)) {
-      Catalog.Key key =
-          new Catalog.Key(name, label, properties.getFirst(), create.type().requiresValues());
+      Catalog.Key key = new Catalog.Key(name, label, properties.getFirst(), originOf(create));
       changeKey(label, new SessionCommand.DeclareKey(NO_FENCE_YET, key), create);
     } else {
       draft.add(
@@ -68,6 +68,15 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
               "ran " + create));
     }
     return true;
+  }
+
+  private Catalog.Key.Origin originOf(SchemaCommand.CreateConstraint create) {
+    if (create.type().requiresValues()) {
+      return Catalog.Key.Origin.IS_KEY;
+    }
+    return administration.image().has(Level.THIRD)
+        ? Catalog.Key.Origin.IS_UNIQUE
+        : Catalog.Key.Origin.IMPLIED;
   }
 
   private boolean drop(SchemaCommand.DropConstraint drop) {

@@ -66,6 +66,7 @@ final class AttemptSeries {
   final Inputs inputs;
   final History history;
   final ClientContext client;
+  final Releases releases = new Releases();
   final @Nullable IdempotencyKey idempotencyKey;
 
   private final TransactionServices services;
@@ -145,6 +146,7 @@ final class AttemptSeries {
   /** Comes before each statement, with the mode of any attempt that begins from now on. */
   void beginStatement(AttemptMode next) {
     mode = next;
+    releases.forget();
     stake.beginStatement();
     if (phase instanceof Phase.WritingEarly) {
       // It is replayed at the version that it has waited for. Its writes stay pending meanwhile.
@@ -429,7 +431,8 @@ final class AttemptSeries {
     stake.giveWay();
     meter.excuseStep();
     try (Administration administration = client.services().administer()) {
-      new KeyRelease(administration, lifeline).complete(refusal.key());
+      new KeyRelease(administration, lifeline, client.identity().user())
+          .complete(refusal, releases::note);
     }
     if (!history.isReplayable()) {
       throw new StaleSnapshot(ErrorCode.CONFLICT, "A label's key had to be released first");

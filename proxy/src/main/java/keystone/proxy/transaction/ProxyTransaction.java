@@ -132,7 +132,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   @Override
   public KeystoneException explain(KeystoneException failure) {
     if (!failure.equals(explained)) {
-      explained = attempts.client.effects().explain(failure);
+      explained = attempts.releases.addTo(attempts.client.effects().explain(failure));
       audit.failed(explained);
       if (batches != null) {
         explained = batches.report(explained);
@@ -225,7 +225,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       boolean autoCommit) {
     long startNanos = loop.nowNanos();
     try {
-      return execute(statement, parameters, sink, autoCommit);
+      return attempts.releases.addTo(execute(statement, parameters, sink, autoCommit));
     } catch (KeystoneException e) {
       throw explain(e);
     } finally {
@@ -343,6 +343,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     if (clientMemory != null) {
       batch.countMemoryWith(clientMemory);
     }
+    batch.attempts.releases.passOnTo(attempts.releases);
     batch.text = text;
     batch.redactedText = redactedText;
     batch.bill.openForBatch(redactedText);

@@ -11,7 +11,7 @@ import keystone.query.gds.ProjectedGraphs;
 
 /**
  * What a statement may do to the database, and not to the graph. Every change waits for the commit,
- * and only a termination acts at once.
+ * and only a termination and the release of a key act at once.
  */
 public interface Management {
   /** The graphs that the user has projected in this proxy. */
@@ -25,6 +25,11 @@ public interface Management {
    * as recent (0 for none).
    */
   void setTimeProperty(String type, String property, long recentWindow);
+
+  /** Turns the key of that name into an ordinary constraint, unless it is one. */
+  default void releaseKey(String name) {
+    throw KeystoneException.unsupported("Releasing a key here");
+  }
 
   void changeExpiry(ExpiryChange change);
 

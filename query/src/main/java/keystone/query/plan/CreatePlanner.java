@@ -126,7 +126,7 @@ final class CreatePlanner {
     for (String other : names) {
       if (!other.equals(identifying)) {
         // Any other key is released, but only for a vertex that is really created.
-        LabelMarks.requireNoDeclaredKey(other, context.catalog);
+        LabelMarks.requireNoFirmKey(other, context.catalog);
         marks = marks.with(context.propertyToWrite(LabelMarks.name(identifying, other)), true);
       }
     }

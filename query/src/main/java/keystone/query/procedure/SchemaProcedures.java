@@ -69,6 +69,11 @@ final class SchemaProcedures {
               call -> Stream.of(EntryCheck.run(call.execution(), call.name(0)))),
           Definition.action(
               Access.SCHEMA,
+              "keystone.releaseKey(name: STRING)",
+              "Turns a label's key into an ordinary constraint of the same name, for good.",
+              call -> call.management().releaseKey(call.name(0))),
+          Definition.action(
+              Access.SCHEMA,
               "keystone.setTimeProperty(type: STRING, property: STRING, recentWindow?: INTEGER)",
               "Keeps a type's edges in order of a property. The window is in that property's unit.",
               call ->

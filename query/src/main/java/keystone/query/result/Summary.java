@@ -12,14 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param plan for EXPLAIN, the plan in the form of Bolt's {@code plan}
  * @param profile for PROFILE, the plan and its counts in the form of Bolt's {@code profile}
  * @param notice what a schema command has done that its text does not say
+ * @param releases a sentence for each key that was released for the statement
  */
 public record Summary(
     Map<Counter, Long> counters,
     @Nullable Map<String, Object> plan,
     @Nullable Map<String, Object> profile,
     List<UnknownName> warnings,
-    @Nullable String notice) {
+    @Nullable String notice,
+    List<String> releases) {
   public static final Summary EMPTY = new Summary(Map.of(), null, null);
+
+  /** One without releases. */
+  public Summary(
+      Map<Counter, Long> counters,
+      @Nullable Map<String, Object> plan,
+      @Nullable Map<String, Object> profile,
+      List<UnknownName> warnings,
+      @Nullable String notice) {
+    this(counters, plan, profile, warnings, notice, List.of());
+  }
 
   /** One without a notice. */
   public Summary(
@@ -36,6 +48,10 @@ public record Summary(
       @Nullable Map<String, Object> plan,
       @Nullable Map<String, Object> profile) {
     this(counters, plan, profile, List.of());
+  }
+
+  public Summary withReleases(List<String> released) {
+    return new Summary(counters, plan, profile, warnings, notice, released);
   }
 
   /** How many edges it wrote with a time that had expired. */

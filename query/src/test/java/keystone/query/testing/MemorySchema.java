@@ -86,7 +86,14 @@ final class MemorySchema {
       return true;
     }
     String name = Objects.requireNonNullElse(key.name(), key.label() + "_key");
-    keys.add(new Catalog.Key(name, label, properties.getFirst(), key.type().requiresValues()));
+    keys.add(
+        new Catalog.Key(
+            name,
+            label,
+            properties.getFirst(),
+            key.type().requiresValues()
+                ? Catalog.Key.Origin.IS_KEY
+                : Catalog.Key.Origin.IS_UNIQUE));
     publish();
     return true;
   }

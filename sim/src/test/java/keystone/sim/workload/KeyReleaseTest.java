@@ -11,11 +11,14 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.Unique;
 import keystone.proxy.access.Identity;
+import keystone.proxy.bolt.Warnings;
+import keystone.query.result.Summary;
 import keystone.runtime.Fiber;
 import keystone.wire.directory.UniqueCommand;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key that IS UNIQUE made gives way to the writes that it would refuse (U12 to U14). */
 class KeyReleaseTest {
@@ -23,6 +26,8 @@ class KeyReleaseTest {
       "MATCH (p:P) OPTIONAL MATCH (p)-[:KNOWS]->(q) RETURN p.n, elementId(p), id(p), p.mail, q.mail ORDER BY p.n";
 
   private static final String FEED_ON = "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'";
+
+  private static final String RELEASE = "CALL keystone.releaseKey('mails')";
 
   private CalmCluster cluster = new CalmCluster(4, SecuredCluster.SETTINGS);
 
@@ -89,6 +94,7 @@ class KeyReleaseTest {
   @Test
   void norOneThatIsForbidden() {
     load("UNIQUE");
+    run("CREATE CONSTRAINT FOR (q:Q) REQUIRE q.ref IS UNIQUE");
     SecuredCluster db = new SecuredCluster(cluster);
     db.user("clerk", "GRANT MATCH {*} ON GRAPH *", "GRANT SET PROPERTY {n} ON GRAPH *");
     for (String write :
@@ -98,6 +104,9 @@ class KeyReleaseTest {
             "MATCH (p:P) SET p.mail = 'x'",
             "MATCH (p:P) SET p = {n: 1}",
             "MATCH (p:P) REMOVE p:P",
+            "CREATE (:Q:P {ref: 1, mail: 'x'})",
+            "MERGE (:P {mail: 1.5})",
+            RELEASE,
             "DROP CONSTRAINT mails")) {
       assertThat(db.as("clerk", write)).as(write).startsWith("FORBIDDEN");
     }
@@ -105,13 +114,55 @@ class KeyReleaseTest {
   }
 
   @Test
-  void aKeyStaysUntilTheUpgradeIsFinalized() {
+  void aKeyFromBeforeTheUpgradeGivesWayOnlyWhenAsked() {
     cluster = CalmCluster.beforeUpgrade(4);
     load("UNIQUE");
-    assertThat(outcome("CREATE (:P)")).startsWith("CONSTRAINT_VIOLATED").contains("finalize");
+    assertThat(outcome(RELEASE)).startsWith("CONSTRAINT_DROP_FAILED").contains("finalize");
     cluster.finalizeUpgrade();
+    assertThat(outcome("CREATE (:P)")).startsWith("CONSTRAINT_VIOLATED").contains(RELEASE);
+    assertThat(cluster.catalog().uniques()).isEmpty();
+    run(RELEASE);
+    run(RELEASE);
     run("CREATE (:P)");
     assertThat(run("MATCH (p:P) RETURN count(*), count(p.mail)")).isEqualTo("[21, 20]");
+    assertThat(outcome("CREATE (:P {mail: 'm1'})")).startsWith("CONSTRAINT_VIOLATED");
+    assertThat(outcome("CALL keystone.releaseKey('none')")).startsWith("CONSTRAINT_DROP_FAILED");
+  }
+
+  @Test
+  void aDeclaredKeyThatIsReleasedMayChangeButNotBeLeftOut() {
+    load("KEY");
+    run(RELEASE);
+    run("MATCH (p:P {n: 1}) SET p.mail = 'x'");
+    assertThat(outcome("CREATE (:P)")).startsWith("CONSTRAINT_VIOLATED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE (:P)",
+        "UNWIND [1, 2] AS i CALL (i) { CREATE (:P) } IN TRANSACTIONS OF 1 ROW",
+        "UNWIND [1] AS i CALL (i) { MATCH (p:P {n: 1}) SET p.mail = 'm2' } IN TRANSACTIONS ON ERROR CONTINUE",
+        "DROP CONSTRAINT mails",
+        RELEASE
+      })
+  void theClientIsToldOfARelease(String statement) {
+    load("UNIQUE");
+    Summary summary =
+        cluster.await(
+            cluster.start(0, own -> own.runAndCommit(own.prepare(statement), Map.of(), _ -> {})));
+    assertThat(Warnings.notifications(summary))
+        .singleElement()
+        .asString()
+        .contains("KeyReleasedWarning", "`mails`");
+  }
+
+  @Test
+  void andSoIsOneWhoseStatementThenFails() {
+    load("UNIQUE");
+    assertThat(outcome("MATCH (p:P {n: 1}) SET p.mail = 'm2'"))
+        .startsWith("CONSTRAINT_VIOLATED")
+        .contains("already exists", "stops being the key");
   }
 
   @Test

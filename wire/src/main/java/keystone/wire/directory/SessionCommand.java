@@ -163,7 +163,12 @@ public sealed interface SessionCommand {
   record DeclareKey(long fenceSession, Catalog.Key key) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(key.saysKey() ? 85 : 4);
+      out.writeByte(
+          switch (key.origin()) {
+            case IMPLIED -> 4;
+            case IS_KEY -> 85;
+            case IS_UNIQUE -> 84;
+          });
       out.writeVarLong(fenceSession);
       out.writeString(key.name());
       out.writeVarInt(key.label());
@@ -414,10 +419,18 @@ public sealed interface SessionCommand {
       case 1 -> new LeaseIds(in.readVarLong());
       case 2 -> new CloseFence(in.readIntArray(), in.readIntArray());
       case 3 -> new OpenFence(in.readVarLong(), in.readIntArray(), in.readIntArray());
-      case 4, 85 ->
+      case 4, 84, 85 ->
           new DeclareKey(
               in.readVarLong(),
-              new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt(), kind == 85));
+              new Catalog.Key(
+                  in.readString(),
+                  in.readVarInt(),
+                  in.readVarInt(),
+                  switch (kind) {
+                    case 84 -> Catalog.Key.Origin.IS_UNIQUE;
+                    case 85 -> Catalog.Key.Origin.IS_KEY;
+                    default -> Catalog.Key.Origin.IMPLIED;
+                  }));
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new TimeCommand.SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
       case 7, 77 -> IndexCommand.CreateIndex.read(in, kind == 77);
@@ -433,7 +446,8 @@ public sealed interface SessionCommand {
       case 98 -> new KeepKey(VertexId.read(in), PropertyMap.read(in));
       case 76 ->
           new UniqueCommand.ReleaseKey(
-              new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt(), in.readBoolean()));
+              new Catalog.Key(
+                  in.readString(), in.readVarInt(), in.readVarInt(), Catalog.Key.Origin.read(in)));
       case 75 -> new UniqueCommand.PublishUnique(in.readVarInt());
       case 71 -> new UniqueCommand.DropUnique(in.readVarInt(), in.readBoolean());
       case 72 -> new UniqueCommand.AssignUnique(in.readVarInt(), in.readBoolean());

@@ -67,7 +67,7 @@ public sealed interface UniqueCommand extends SessionCommand.OfCatalogPart {
       out.writeString(key.name());
       out.writeVarInt(key.label());
       out.writeVarInt(key.property());
-      out.writeBoolean(key.saysKey());
+      key.origin().write(out);
     }
   }
 
