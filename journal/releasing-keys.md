@@ -19,8 +19,8 @@ The fraud traversals rest on that same key. A start is one read, and a hop retur
 | Ranges and pages by the value | Key pages merged with a scan for changed values | Need an index | As before, and an index once released |
 | An import's ends | Computed, then checked against entries | A table in memory, or a read | Computed, and as B once released |
 | The first change | Immediate, after one change of the catalog | Immediate | Waits for a build |
-| Existing labels | Gain it | Do not, without C | Gain it |
-| Existing programs | Slower once a label has a changed vertex | Slower on every new cluster. `keystone import` after `IS UNIQUE` is bounded by memory | Unchanged, unless they relied on a refusal |
+| Existing labels | Gain it | Do not, without C | Gain it when asked |
+| Existing programs | Slower once a label has a changed vertex | Slower on every new cluster. `keystone import` after `IS UNIQUE` is bounded by memory | Unchanged, unless they declare a new key and rely on its refusals |
 | What must know of it | Every use of a key: filters on storage nodes, key pages, files of terms, the planner, rights, the feed, export. About 60 files | Little | The writers, for the length of a build |
 
 A was estimated from those uses, and not built. It leaves a third kind of label for good, and each place that forgets it gives a wrong answer.
@@ -35,7 +35,7 @@ A fourth way, moving the vertex to its new key as `mergeNodes` does, changes its
 ## What C gives up
 
 - **One faulty write releases a key for good**, such as a `CREATE` whose parameter is null. Neo4j accepts that write, so it cannot be refused.
-  `IS KEY` therefore now means what it says, and gives way only to its drop. A key that exists cannot yet be made such a one.
+  So only a key that `IS UNIQUE` makes from level 3 yields to a write. At first imported and stored keys did too, until [the check](bugs/040-released-keys-checked.md).
 - **The old value stays in the id.** Stored ids must keep working, and every edge holds it. `OPTIONS {key: false}` avoids that, and is B.
 - **The first write waits.** At the rate below, a billion vertices take seven hours on three cores.
 
@@ -78,7 +78,7 @@ The main job's reads run no new code. A `CREATE` looks through the catalog's con
 
 ## Not done
 
-- Making an existing key refuse writes, or giving a populated label a key again.
+- Making a key that yields refuse writes, or giving a populated label a key again.
 - `SHOW INDEXES` does not show a release's progress.
 - A drop builds entries that it then deletes, since it is a release followed by an ordinary drop.
 - An import finds ends by a constraint on one property only, and only by integers and text.

@@ -57,6 +57,20 @@ class UniqueTest {
   }
 
   @Test
+  void anImportsKeyGivesWayOnlyWhenAsked(@TempDir Path files) throws IOException {
+    Path file = Files.writeString(files.resolve("cards.csv"), "id,bank\n1,a\n2,b\n");
+    CLUSTER.run("import", "--nodes", "Card=" + file).succeeded();
+    String release = "CALL keystone.releaseKey('Card_id')";
+
+    assertThatThrownBy(() -> CLUSTER.query("CREATE (:Card {id: null})"))
+        .hasMessageContaining(release);
+    CLUSTER.query(release);
+    CLUSTER.query("CREATE (:Card {id: null})");
+    assertThatThrownBy(() -> CLUSTER.query("CREATE (:Card {id: 2})"))
+        .hasMessageContaining("already exists");
+  }
+
+  @Test
   void anImportIsCheckedAgainstItselfAndTheCluster(@TempDir Path files) throws IOException {
     CLUSTER.query("CREATE CONSTRAINT FOR (c:Client) REQUIRE c.id IS UNIQUE");
     CLUSTER.query("CREATE (:Client:Mule {id: 1, phone: 1.0, case: 'a'})");

@@ -99,13 +99,15 @@ public final class LabelMarks {
   }
 
   /**
-   * Which of a new vertex's labels identifies it: the first with a key, or else the first that has
-   * a token, so that a label which has only ever been a second one stays so, or else the first.
+   * Which of a new vertex's labels identifies it: the first with a key that no write releases, or
+   * with any key, or else the first that has a token, so that a label which has only ever been a
+   * second one stays so, or else the first.
    */
   public static String identifying(List<String> labels, Catalog catalog) {
     return labels.stream()
-        .filter(label -> hasKey(label, catalog))
+        .filter(label -> hasFirmKey(label, catalog))
         .findFirst()
+        .or(() -> labels.stream().filter(label -> hasKey(label, catalog)).findFirst())
         .or(() -> labels.stream().filter(label -> catalog.labels().token(label) >= 0).findFirst())
         .orElse(labels.getFirst());
   }
@@ -116,10 +118,14 @@ public final class LabelMarks {
 
   /** As {@link #requireNoKey}, for a key that no write releases. */
   public static void requireNoFirmKey(String label, Catalog catalog) {
-    Catalog.Key key = catalog.key(catalog.labels().token(label));
-    if (key != null && !key.yieldsToWrites()) {
+    if (hasFirmKey(label, catalog)) {
       requireNoKey(label, catalog);
     }
+  }
+
+  private static boolean hasFirmKey(String label, Catalog catalog) {
+    Catalog.Key key = catalog.key(catalog.labels().token(label));
+    return key != null && !key.yieldsToWrites();
   }
 
   /** Refuses a label that has a key, as one to be added or removed. */

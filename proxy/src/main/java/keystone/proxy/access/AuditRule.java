@@ -15,7 +15,7 @@ import keystone.model.read.ReadSpec;
  * An audit rule, by the tokens of a catalog.
  *
  * @param tokens its types, or the identifying labels of the vertices that can have its label
- * @param keyed those among them whose key is its property
+ * @param keyed those among them whose key is or was its property, which ids then tell (U14)
  */
 record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
 
@@ -40,6 +40,9 @@ record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
         rule.property() == null ? Catalog.UNKNOWN : catalog.properties().token(rule.property());
     BitSet keyed = new BitSet();
     catalog.keys().stream()
+        .filter(key -> onVertices && key.property() == property)
+        .forEach(key -> keyed.set(key.label()));
+    catalog.formerKeys().stream()
         .filter(key -> onVertices && key.property() == property)
         .forEach(key -> keyed.set(key.label()));
     return new AuditRule(rule, tokens, keyed, property);

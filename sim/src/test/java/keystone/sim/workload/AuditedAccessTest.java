@@ -66,6 +66,19 @@ final class AuditedAccessTest {
   }
 
   @Test
+  void anIdStillTellsOfAReleasedKey() {
+    db.root(
+        "CREATE CONSTRAINT ssns FOR (p:Patient) REQUIRE p.ssn IS UNIQUE",
+        "CREATE (:Patient {ssn: 1})",
+        "CALL keystone.releaseKey('ssns')",
+        "CALL keystone.setAudit({label: 'Patient', property: 'ssn'})");
+    db.user("ana", "GRANT MATCH {*} ON GRAPH *");
+
+    assertThat(AuditLog.during(() -> db.as("ana", "MATCH (p:Patient) RETURN elementId(p)")))
+        .contains("event=read");
+  }
+
+  @Test
   void aDeleteInStagesIsAWriteOfEdges() {
     db.root(
         "CREATE (h:Hub) CREATE (h)-[:PAID]->(:Other)",

@@ -158,7 +158,47 @@ class KeyReleaseTest {
   }
 
   @Test
-  void andSoIsOneWhoseStatementThenFails() {
+  void ofTwoKeysTheOneThatYieldsIsReleased() {
+    load("UNIQUE");
+    run("CREATE CONSTRAINT refs FOR (q:Q) REQUIRE q.ref IS KEY");
+    run("CREATE (:P:Q {ref: 1, mail: 'both'})");
+    assertThat(run("SHOW CONSTRAINTS YIELD name, isKey RETURN name, isKey ORDER BY name"))
+        .isEqualTo("[mails, false][refs, true]");
+  }
+
+  @Test
+  void aWriterNeedsNoRightToTheSchemaAndStillLearnsNoHiddenKey() {
+    load("UNIQUE");
+    SecuredCluster db = new SecuredCluster(cluster);
+    db.user(
+        "clerk",
+        "GRANT MATCH {*} ON GRAPH *",
+        "GRANT WRITE ON GRAPH *",
+        "DENY READ {mail} ON GRAPH * NODES P");
+    Identity clerk = cluster.identityOf("clerk");
+    String seen =
+        "MATCH (p:P) WHERE p.n < 20 RETURN elementId(p), id(p), properties(p) ORDER BY p.n";
+    String before = cluster.run(0, clerk, seen);
+    assertThat(db.as("clerk", RELEASE)).startsWith("FORBIDDEN");
+    cluster.run(0, clerk, "CREATE (:P {n: 20})");
+    assertThat(cluster.catalog().keys()).isEmpty();
+    assertThat(cluster.run(0, clerk, seen)).isEqualTo(before).doesNotContain("mail");
+    assertThat(cluster.run(0, clerk, "MATCH (p:P {mail: 'm1'}) RETURN count(*)")).isEqualTo("[0]");
+  }
+
+  /** So neo4j-migrations, which drops them in this order, fails before it has dropped any. */
+  @Test
+  void beforeTheUpgradeAMigrationMeetsAKeyWithVerticesFirst() {
+    cluster = CalmCluster.beforeUpgrade(4);
+    run("CREATE CONSTRAINT empty FOR (q:Q) REQUIRE q.ref IS UNIQUE");
+    load("UNIQUE");
+    run("CREATE (:__Neo4jMigrationsLock)");
+    assertThat(run("SHOW CONSTRAINTS YIELD name")).isEqualTo("[mails][empty]");
+    assertThat(outcome("DROP CONSTRAINT mails")).contains("still has vertices");
+  }
+
+  @Test
+  void aStatementThatFailsAfterItsReleaseTellsOfThat() {
     load("UNIQUE");
     assertThat(outcome("MATCH (p:P {n: 1}) SET p.mail = 'm2'"))
         .startsWith("CONSTRAINT_VIOLATED")
