@@ -15,9 +15,10 @@ import keystone.model.read.ReadSpec;
  * An audit rule, by the tokens of a catalog.
  *
  * @param tokens its types, or the identifying labels of the vertices that can have its label
- * @param keyed those among them whose key is or was its property, which ids then tell (U14)
+ * @param keyed those among them whose key is its property
+ * @param released those whose key it was, so that both ids and rows tell of it (U14)
  */
-record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
+record AuditRule(Privilege source, BitSet tokens, BitSet keyed, BitSet released, int property) {
 
   static List<AuditRule> of(Catalog catalog) {
     return catalog.access().audited().stream().map(rule -> of(rule, catalog)).toList();
@@ -42,10 +43,11 @@ record AuditRule(Privilege source, BitSet tokens, BitSet keyed, int property) {
     catalog.keys().stream()
         .filter(key -> onVertices && key.property() == property)
         .forEach(key -> keyed.set(key.label()));
+    BitSet released = new BitSet();
     catalog.formerKeys().stream()
         .filter(key -> onVertices && key.property() == property)
-        .forEach(key -> keyed.set(key.label()));
-    return new AuditRule(rule, tokens, keyed, property);
+        .forEach(key -> released.set(key.label()));
+    return new AuditRule(rule, tokens, keyed, released, property);
   }
 
   boolean is(Action action, Target target) {

@@ -64,6 +64,12 @@ record AuditedAccess(List<AuditRule> rules, AuditTrail trail) {
 
   private static boolean tells(AuditRule rule, int token, IntPredicate used, Visibility visible) {
     int property = rule.keyed().get(token) ? Filter.KEY : rule.property();
+    return tellsBy(property, rule, token, used, visible)
+        || (rule.released().get(token) && tellsBy(Filter.KEY, rule, token, used, visible));
+  }
+
+  private static boolean tellsBy(
+      int property, AuditRule rule, int token, IntPredicate used, Visibility visible) {
     return (rule.isOnWholeElements() || used.test(property))
         && (rule.source().target() == Target.NODE
             ? visible.showsOnSomeVertices(token, property)

@@ -74,8 +74,10 @@ final class AuditedAccessTest {
         "CALL keystone.setAudit({label: 'Patient', property: 'ssn'})");
     db.user("ana", "GRANT MATCH {*} ON GRAPH *");
 
-    assertThat(AuditLog.during(() -> db.as("ana", "MATCH (p:Patient) RETURN elementId(p)")))
-        .contains("event=read");
+    for (String read : List.of("elementId(p)", "p.ssn")) {
+      assertThat(AuditLog.during(() -> db.as("ana", "MATCH (p:Patient) RETURN " + read)))
+          .contains("event=read");
+    }
   }
 
   @Test
