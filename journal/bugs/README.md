@@ -406,3 +406,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Changes of other labels starved a constraint's build](031-starved-constraint-builds.md)
 - [Ids told the order of hidden keys](040-ids-told-the-order-of-hidden-keys.md)
 - [A repeat found its own checkpoint](040-a-repeat-found-its-own-checkpoint.md)
+- [A check of released keys](040-released-keys-checked.md)
