@@ -66,6 +66,8 @@ final class KeyedCommandTest {
       CREATE CONSTRAINT one FOR (s:Shop) REQUIRE s.owner IS UNIQUE
       DROP CONSTRAINT one
       DROP CONSTRAINT one IF EXISTS
+      CREATE CONSTRAINT tills FOR (t:Till) REQUIRE t.id IS KEY
+      CALL keystone.releaseKey('tills')
       TERMINATE TRANSACTION 'any' // keystone.terminateTransactions
       CALL gds.wcc.write('all', {writeProperty: 'part'})
       CALL gds.degree.write('all', {writeProperty: 'degree'})
