@@ -58,15 +58,15 @@ class UniqueTest {
 
   @Test
   void anImportsKeyGivesWayOnlyWhenAsked(@TempDir Path files) throws IOException {
-    Path file = Files.writeString(files.resolve("cards.csv"), "id,bank\n1,a\n2,b\n");
-    CLUSTER.run("import", "--nodes", "Card=" + file).succeeded();
-    String release = "CALL keystone.releaseKey('Card_id')";
+    Path file = Files.writeString(files.resolve("vouchers.csv"), "id,bank\n1,a\n2,b\n");
+    CLUSTER.run("import", "--nodes", "Voucher=" + file).succeeded();
+    String release = "CALL keystone.releaseKey('Voucher_id')";
 
-    assertThatThrownBy(() -> CLUSTER.query("CREATE (:Card {id: null})"))
+    assertThatThrownBy(() -> CLUSTER.query("CREATE (:Voucher {id: null})"))
         .hasMessageContaining(release);
     CLUSTER.query(release);
-    CLUSTER.query("CREATE (:Card {id: null})");
-    assertThatThrownBy(() -> CLUSTER.query("CREATE (:Card {id: 2})"))
+    CLUSTER.query("CREATE (:Voucher {id: null})");
+    assertThatThrownBy(() -> CLUSTER.query("CREATE (:Voucher {id: 2})"))
         .hasMessageContaining("already exists");
   }
 
