@@ -37,3 +37,4 @@ only keys that no workload's counter reaches. `SoundFeed` expects the same of la
 ## Not tried
 
 A rolling upgrade, `admin erase` or a rebuild during a release, a staged delete or expiry beside one, and idempotency keys. Importing the exports that were taken during the release.
+A release beside combined updates, which came later. By reading, a member that meets a key leaves its group and runs alone (W42).
