@@ -34,6 +34,10 @@ product as it is now.
 |---|---|
 | [replication](replication.md) | The write-ahead log, replication and recovery |
 | [cheaper-writes](cheaper-writes.md) | Where a write's CPU goes, backups that defer applying, and why they do not answer the proxy |
+| [commit-time](commit-time.md) | Where a commit's time goes: hand-offs, the gap between ticks, and the members' collector |
+| [long-read-queue](long-read-queue.md) | Why long reads take turns, and in what order |
+| [combined-updates](combined-updates.md) | Updates of one vertex that commit together, and why the first design broke snapshot isolation |
+| [parallel-merges](parallel-merges.md) | A design, not built, for loaders that `MERGE` the same keys |
 | [long-turns](long-turns.md) | Passes over a whole log that stalled a node, and what the waits for batches cost |
 | [write-cost](write-cost.md) | What a write costs the storage nodes |
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |
@@ -186,6 +190,7 @@ product as it is now.
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
 | [two-billion](two-billion.md) | Two billion vertices on 96 machines |
 | [wide-switches](wide-switches.md) | Ten settings in turns on 48 machines: relays lose, and speculative reads pay |
+| [crowded-hosts](crowded-hosts.md) | Why healthy nodes were benched on crowded hosts, and how silence is judged |
 | [any-two](any-two.md) | Why a write still waits for all three copies |
 | [half-cause](half-cause.md) | Why that graph was ten times slower: the leader's loop |
 | [check-of-feed-rights-and-lookups](check-of-feed-rights-and-lookups.md) | An independent check of the feed, rights, lookups and swapping |

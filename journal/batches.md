@@ -130,6 +130,8 @@ on is shared. To leave is to be refused, and to replay as today. A resend goes a
 
 ## Combined updates
 
+**This design breaks snapshot isolation.** [What was built](combined-updates.md) differs.
+
 One vertex takes 180 to 280 updates a second (measured), since each holds its turn through a whole commit. Its writers cannot be pending
 together, so here a group does need one id.
 
