@@ -38,6 +38,8 @@ product as it is now.
 | [long-read-queue](long-read-queue.md) | Why long reads take turns, and in what order |
 | [combined-updates](combined-updates.md) | Updates of one vertex that commit together, and why the first design broke snapshot isolation |
 | [parallel-merges](parallel-merges.md) | A design, not built, for loaders that `MERGE` the same keys |
+| [pauses](pauses.md) | What survives a young collection, and what it waits for |
+| [warmth-by-reads](warmth-by-reads.md) | Failovers without a recent window, and what the disk cache admits |
 | [long-turns](long-turns.md) | Passes over a whole log that stalled a node, and what the waits for batches cost |
 | [write-cost](write-cost.md) | What a write costs the storage nodes |
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |
@@ -110,6 +112,7 @@ product as it is now.
 | [common-values](common-values.md) | Not fetching a property that is nearly always the same |
 | [labels](labels.md) | Several labels on a vertex |
 | [vertex-ids](vertex-ids.md) | Vertex ids that JavaScript holds exactly |
+| [releasing-keys](releasing-keys.md) | How `IS UNIQUE` stopped freezing a label, and the designs that lost |
 | [edge-ids](edge-ids.md) | Finding an edge by its id |
 | [batches-and-tools](batches-and-tools.md) | `CALL { } IN TRANSACTIONS`, and what Neo4j's tools need |
 | [dynamic-labels](dynamic-labels.md) | Labels from a row, by planning the clause for each combination of names |
