@@ -34,6 +34,15 @@ seconds over 100 ms after the outage, and the worst p99 was 449 ms before and 36
 **Another bug.** In the second of those, a node was benched for half a second, 27 s into the outage. Just then 80 requests were refused for segments that were
 not cached, and the p99 stayed near 300 ms until the bucket returned. [Its own entry](030-found-benched-primary-stayed-out-in-an-outage.md) has the cause.
 
+## Deletes
+
+Up to a grace time's garbage, 30 s of it, fell due during an outage and was deleted at once after it. `Garbage` now puts deletes off by a lag that shrinks as fast as time passes,
+so they go at twice the rate at which they fell due. That needs no rate of its own, and they are done before the first new garbage is due. In `GarbageTest`, the first second
+had all 300 deletes before, and has about 20 now. An erasure can end up to 15 s later. No real run has measured the gain.
+
+Merges got no pace of their own. By reading, one falls due when a flush adds a segment, so they follow the flushes' turns, and only those that the outage interrupted begin together. Making
+those wait for their partition's flush was not built, since a flush that an old snapshot holds back would then hold up merges and index builds too.
+
 ## Relatives that did not show
 
 | Row | Attempt | Result |

@@ -42,7 +42,11 @@ public final class Garbage {
   private final Map<String, String> refusals = new LinkedHashMap<>();
   private long warnedAtNanos;
   private long lateRoundAtNanos;
+  private long tickedAtNanos;
   private int deleting;
+
+  /** By how much deletes are put off, since an outage has held them back. */
+  private long lagNanos;
 
   private record Doomed(String name, long dueNanos, Runnable onDeleted) {}
 
@@ -64,6 +68,7 @@ public final class Garbage {
     this.blobs = blobs;
     this.graceNanos = graceNanos;
     lateRoundAtNanos = loop.nowNanos();
+    tickedAtNanos = loop.nowNanos();
     warnedAtNanos = loop.nowNanos() - WARNING_GAP_NANOS;
   }
 
@@ -92,14 +97,26 @@ public final class Garbage {
       lateRoundAtNanos = loop.nowNanos();
       lateUploads.nextRound().forEach(blobs::delete);
     }
+    reviewLag(loop.nowNanos());
     deleteDue();
+  }
+
+  /** What was held back goes at twice the rate at which it fell due, with no pause before it. */
+  private void reviewLag(long nowNanos) {
+    long elapsedNanos = nowNanos - tickedAtNanos;
+    tickedAtNanos = nowNanos;
+    long overdueNanos = queue.isEmpty() ? 0 : Math.max(0, nowNanos - queue.peek().dueNanos);
+    lagNanos =
+        permitted.getAsBoolean()
+            ? Math.clamp(lagNanos - elapsedNanos, 0, overdueNanos)
+            : overdueNanos;
   }
 
   private void deleteDue() {
     while (deleting < MAX_DELETES
         && !queue.isEmpty()
         && permitted.getAsBoolean()
-        && loop.nowNanos() - queue.peek().dueNanos >= 0) {
+        && loop.nowNanos() - queue.peek().dueNanos >= lagNanos) {
       Doomed doomed = queue.remove();
       deleting++;
       blobs
