@@ -34,6 +34,8 @@ public enum Optimisation {
   BOUND_PATHS,
   /** Reading only the properties that are used, with the step that binds their owner. */
   TRACED_PROPERTIES,
+  /** Fetching what is only returned after an ORDER BY with a LIMIT has chosen its rows. */
+  LATE_PROPERTIES,
   /** Giving a vertex the value that nearly all have, unless a filter says that it may differ. */
   COMMON_VALUES,
   /** Merging or dropping rows that later steps cannot tell apart. */

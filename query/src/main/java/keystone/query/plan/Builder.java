@@ -393,6 +393,22 @@ final class Builder {
     return read;
   }
 
+  /** Has the properties that no step has needed so far fetched here, after a sort and its limit. */
+  void postponeReads(Constant limit) {
+    FetchStep step = new FetchStep();
+    reads.replaceAll((slot, read) -> {
+      if (!read.canPostpone() || !context.isFresh(slot)) {
+        return read;
+      }
+      VertexRead rest = read.postpone(limit);
+      step.add(rest);
+      return rest;
+    });
+    if (!step.isIdle()) {
+      pipeline.add(step);
+    }
+  }
+
   /** A read of the vertices in a slot, for a step that the caller adds. */
   VertexRead newRead(String name, int slot) {
     VertexRead read = new VertexRead(Text.name(name), slot, pipeline);

@@ -164,7 +164,7 @@ final class ExpressionCompiler {
         return new KeyOf(slot);
       }
       if (context.isFresh(slot)) {
-        return new Slot(builder.readOf(Text.of(subject), slot).properties().slotOf(property));
+        return new Slot(builder.readOf(Text.of(subject), slot).slotOf(property));
       }
     }
     if (binding instanceof Binding.Edge(var edge, _) && context.isFresh(edge.id())) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.Projection;
@@ -60,9 +61,17 @@ final class ProjectionPlanner {
     if (projection.skip() != null || projection.limit() != null) {
       builder.context.hasSlice = true;
       boolean exhaustive = projection.limit() != null && builder.noteLimit();
-      builder.add(
-          new SliceStep(
-              count(projection.skip(), 0), count(projection.limit(), Long.MAX_VALUE), exhaustive));
+      Evaluator skip = count(projection.skip(), 0);
+      Evaluator limit = count(projection.limit(), Long.MAX_VALUE);
+      builder.add(new SliceStep(skip, limit, exhaustive));
+      // In a subquery the limit holds for each outer row, so it may drop next to nothing.
+      if (projection.limit() != null
+          && !projection.orderBy().isEmpty()
+          && !builder.isNested()
+          && limit instanceof Constant rows
+          && builder.context.uses(Optimisation.LATE_PROPERTIES)) {
+        builder.postponeReads(rows);
+      }
     }
     bindItems(name -> !items.containsKey(name));
     builder.scope = withItems(builder.scope);

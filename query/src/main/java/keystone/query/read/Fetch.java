@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Fetch {
   private final Execution execution;
   private final VertexRead target;
+  // The properties of a later read that it brings along. Their tokens come last.
+  private final @Nullable PropertySlots along;
   private final int[] tokens;
   private final boolean bringsWholeRows;
   private final VertexColumn distinct;
@@ -35,9 +37,18 @@ final class Fetch {
     this.execution = execution;
     this.target = target;
     bringsWholeRows = target.wantsWholeRows() && !execution.fetchesRowsInParts();
-    tokens = target.properties().tokens(execution, 0);
     inputOf = new int[vertices.size()];
     distinct = VertexSet.number(vertices, inputOf).vertices();
+    LateRead later = target.later();
+    along =
+        later != null && later.isBestBroughtFor(distinct.size(), execution)
+            ? later.late().properties()
+            : null;
+    tokens = target.properties().tokens(execution, along == null ? 0 : along.size());
+    if (along != null) {
+      System.arraycopy(
+          along.tokens(execution, 0), 0, tokens, target.properties().size(), along.size());
+    }
     answerOf = new int[distinct.size()];
     answers = new ValueColumn[tokens.length];
     for (int i = 0; i < answers.length; i++) {
@@ -109,9 +120,14 @@ final class Fetch {
 
   /** Fills the property slots of the batch that is made of these rows, or of all if null. */
   void deliver(Batch passed, int @Nullable [] rows) {
+    LateRead later = target.later();
+    if (later != null) {
+      later.note(passed, along != null);
+    }
     if (tokens.length == 0) {
       return;
     }
+    int own = target.properties().size();
     int[] answerRows = new int[passed.size()];
     for (int i = 0; i < answerRows.length; i++) {
       answerRows[i] = answerAt(rows == null ? i : rows[i]);
@@ -119,7 +135,7 @@ final class Fetch {
     for (int i = 0; i < tokens.length; i++) {
       Column stored = Columns.gatherOrNull(answers[i], answerRows, answerRows.length);
       passed.set(
-          target.properties().slotAt(i),
+          along == null || i < own ? target.properties().slotAt(i) : along.slotAt(i - own),
           VertexRead.withKeys(stored, tokens[i], passed.vertices(target.slot()), execution));
     }
   }
@@ -128,12 +144,12 @@ final class Fetch {
     return inputOf[row] < 0 ? -1 : answerOf[inputOf[row]] - 1;
   }
 
-  /** Whether the one property wanted turns out to be the key of every vertex. */
+  /** Whether nothing is wanted, or one property that turns out to be the key of every vertex. */
   private boolean needsOnlyKeys() {
-    if (target.dropsRows() || bringsWholeRows || tokens.length != 1) {
+    if (target.dropsRows() || bringsWholeRows || tokens.length > 1) {
       return false;
     }
-    for (int row = 0; row < distinct.size(); row++) {
+    for (int row = 0; tokens.length == 1 && row < distinct.size(); row++) {
       if (execution.catalog().keyProperty(distinct.label(row)) != tokens[0]) {
         return false;
       }

@@ -23,6 +23,7 @@ public final class FetchStep extends StreamingStep {
   private final List<VertexRead> targets = new ArrayList<>();
 
   public void add(VertexRead target) {
+    target.markAsFetch();
     targets.add(target);
   }
 
@@ -33,7 +34,7 @@ public final class FetchStep extends StreamingStep {
   @Override
   public void require(Demand demand) {
     sliceIfStopsEarly(demand, FIRST_SLICE_ROWS);
-    targets.forEach(target -> target.properties().define(demand));
+    targets.forEach(target -> target.define(demand));
     targets.removeIf(target -> target.readsNothing() && !target.dropsRows());
     for (VertexRead target : targets) {
       demand.use(target.slot());
@@ -70,7 +71,9 @@ public final class FetchStep extends StreamingStep {
     List<Fetch> fetches = new ArrayList<>(targets.size());
     try {
       for (VertexRead target : targets) {
-        fetches.add(new Fetch(execution, target, batch.vertices(target.slot())));
+        if (!target.isDoneFor(batch)) {
+          fetches.add(new Fetch(execution, target, batch.vertices(target.slot())));
+        }
       }
       for (Fetch fetch : fetches) {
         if (!fetch.receive(batch.size() > 1 ? Sweep.ENOUGH_BYTES : Long.MAX_VALUE)) {

@@ -31,6 +31,10 @@ public final class PropertySlots {
     return slots.getInt(names.indexOf(name));
   }
 
+  boolean has(PropertyName name) {
+    return names.contains(name);
+  }
+
   /** Drops the properties that no later step reads. */
   void define(Demand demand) {
     for (int i = names.size() - 1; i >= 0; i--) {

@@ -1,5 +1,7 @@
 package keystone.query.read;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import keystone.cypher.Optimisation;
@@ -7,23 +9,34 @@ import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
+import keystone.query.batch.Batch;
+import keystone.query.execution.Demand;
 import keystone.query.execution.Entities;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Pipeline;
+import keystone.query.execution.PropertyName;
+import keystone.query.expression.Constant;
+import org.jspecify.annotations.Nullable;
 
 /** What a fetch or a scan does for the vertices in one slot. The planner adds to it as it goes. */
 public final class VertexRead {
   private final String name;
   private final int slot;
+  private final Pipeline pipeline;
   private final PropertySlots properties;
   private final List<PushedFilter> filters = new ArrayList<>();
   private boolean dropsRows;
   private boolean mayBeAbsent;
   private boolean wholeRows;
+  private boolean isFetch;
+  // The read that comes after a sort has dropped rows, and in that read, the one before the sort.
+  private @Nullable LateRead later;
+  private @Nullable LateRead postponed;
 
   /** The name is only for EXPLAIN. */
   public VertexRead(String name, int slot, Pipeline pipeline) {
     this.name = name;
+    this.pipeline = pipeline;
     this.slot = slot;
     this.properties = new PropertySlots(pipeline);
     this.mayBeAbsent = !pipeline.uses(Optimisation.COMMON_VALUES);
@@ -35,6 +48,51 @@ public final class VertexRead {
 
   public PropertySlots properties() {
     return properties;
+  }
+
+  /** The slot that will hold a property. */
+  public int slotOf(PropertyName property) {
+    PropertySlots early = postponed == null ? null : postponed.early().properties;
+    return (early != null && early.has(property) ? early : properties).slotOf(property);
+  }
+
+  /** A scan is left alone, since storage nodes can often take the limit. */
+  public boolean canPostpone() {
+    return isFetch && later == null && postponed == null;
+  }
+
+  /** Makes the read for the properties that are first needed once only so many rows are left. */
+  public VertexRead postpone(Constant limit) {
+    VertexRead rest = new VertexRead(name, slot, pipeline);
+    rest.mayBeAbsent = mayBeAbsent;
+    later = new LateRead(this, rest, pipeline.newSlot(), limit);
+    rest.postponed = later;
+    return rest;
+  }
+
+  void markAsFetch() {
+    isFetch = true;
+  }
+
+  /** Notes the slots that a fetch fills, and those that it takes from the one before the sort. */
+  void define(Demand demand) {
+    properties.define(demand);
+    if (later != null && later.isNeeded()) {
+      later.define(demand);
+    }
+    if (postponed != null && postponed.isNeeded()) {
+      postponed.use(demand);
+    }
+  }
+
+  /** The read whose properties this one may bring along. */
+  @Nullable LateRead later() {
+    return later != null && later.isNeeded() ? later : null;
+  }
+
+  /** Whether an earlier read has done all its work for these rows. */
+  boolean isDoneFor(Batch batch) {
+    return postponed != null && !dropsRows && !wholeRows && postponed.isBroughtFor(batch);
   }
 
   /** Drops the rows whose vertex is absent or fails one of these. */
@@ -64,7 +122,7 @@ public final class VertexRead {
   }
 
   boolean readsNothing() {
-    return properties.size() == 0 && !wholeRows;
+    return properties.size() == 0 && !wholeRows && later() == null;
   }
 
   boolean wantsWholeRows() {
@@ -103,6 +161,7 @@ public final class VertexRead {
   public String toString() {
     return name
         + (filters.isEmpty() ? "" : " where " + filters)
-        + (wholeRows ? " whole" : properties.size() == 0 ? "" : " reading " + properties);
+        + (wholeRows ? " whole" : properties.size() == 0 ? "" : " reading " + properties)
+        + (later() == null ? "" : " and for few rows " + requireNonNull(later).late().properties);
   }
 }

@@ -1,0 +1,24 @@
+# Rewrites that need no statistics
+
+A model ran LDBC's queries on release 0.3.1 and on Neo4j. The interactive reads took 1.9 times Neo4j's CPU, and one timed out. It reduced the slowest to small cases, each with a
+*control* that asks nearly the same and avoids the cause. This entry has the causes that can be fixed without knowing the data.
+
+The cases use 1,000 clients with 12,000 links among them, and 60,000 slips of two keyed labels, each with a memo of 330 characters. Times are medians in ms, for one client on a local cluster of three nodes and 16
+partitions, on eight cores. *Off* is the same build with the rewrite disabled, in turns with *on* for 4.5 s. Neo4j and LDBC's queries were not run again. No rewrite applies to the main job: `EXPLAIN` of its
+13 statements is the same before and after.
+
+## Properties after the top rows
+
+One fetch serves all uses of a vertex, so the fetch for `ORDER BY s.at` also brought `s.memo`, for every row.
+
+| Option | Why not, or why |
+|---|---|
+| Always fetch the rest after the limit | One more round for each small query, which most are. Not built |
+| **Let the first fetch decide for each batch** (`LateRead`) | Chosen. With up to 256 vertices, or twice the limit, it brings the rest along, and the second fetch has nothing to do |
+
+| The newest 20 of | Off | On | Control |
+|---|---|---|---|
+| The slips of all clients within two links | 26.6 | 18.0 | 17.7 |
+| One client's 60 slips | 0.7 | 0.7 | |
+
+The 256 is an estimate, and was not tuned. Subqueries are left out, since a limit for each outer row may drop nothing. So are scans, and the properties of edges. `CYPHER disable=late_properties` turns it off.
