@@ -22,3 +22,12 @@ One fetch serves all uses of a vertex, so the fetch for `ORDER BY s.at` also bro
 | One client's 60 slips | 0.7 | 0.7 | |
 
 The 256 is an estimate, and was not tuned. Subqueries are left out, since a limit for each outer row may drop nothing. So are scans, and the properties of edges. `CYPHER disable=late_properties` turns it off.
+
+## A second label
+
+With one identifying label, a test of a second one was already a test of a property, its mark. With several, as in `Post:Message` and `Comment:Message`, it loaded whole rows, beside the fetch of properties.
+Now each carrier's mark is a column of that fetch (`MarkedLabels`), up to 16 of them. If there is no fetch yet, vertices that cannot have a mark are dropped by their ids first, so it reads no vertex that the old test did not.
+It brings whole rows if the vertex is returned, as the old test did.
+
+A filter and a second label took 55.9 before, beside a control of 13.8. They now take 13.4, beside 9.9. Those are runs of two builds, not in turns. On three busy cores it was 109.5 beside 27.3, and then 33.4 beside 27.8.
+`CYPHER disable=traced_properties` turns it off.

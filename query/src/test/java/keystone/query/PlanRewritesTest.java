@@ -86,4 +86,34 @@ final class PlanRewritesTest {
     assertThat(run(statement).graph().rounds())
         .isEqualTo(run("CYPHER disable=late_properties " + statement).graph().rounds());
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Slip", "!Slip", "Slip|Note", "Slip&!Charge", "Slip&%", "(Slip|Client)&!Refund"})
+  void marksThatComeWithPropertiesGiveTheSame(String test) {
+    for (String form :
+        List.of(
+            "MATCH (:Client)--(s:#) WHERE s.id > 3 RETURN s.id",
+            "MATCH (:Client {id: 1})--(s:#) RETURN s, labels(s)",
+            "MATCH (c:Client) OPTIONAL MATCH (c)<-[:BY]-(s:#) RETURN c.id, s.at, s:#",
+            "MATCH (:Client)--(s) RETURN s.at, s:#",
+            "MATCH (:Client)--(s:#) WHERE s.at < 99 REMOVE s:Slip RETURN s.at, s:#",
+            "MATCH (s:Note) SET s:Slip WITH count(*) AS n MATCH (:Client)--(s:#) RETURN s.at")) {
+      agree(form.replace("#", test));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE s.at > 9 RETURN max(s.at)", "RETURN s.memo", "RETURN count(*)"})
+  void aSecondLabelIsTestedInTheOneFetch(String rest) {
+    Outcome outcome = agree("MATCH (:Client {id: 1})<--(s:Slip) " + rest);
+
+    assertThat(outcome.graph().rounds()).isEqualTo(2);
+    assertThat(outcome.graph().reads()).noneMatch(read -> read.projection().wholeRows());
+  }
+
+  @Test
+  void thatFetchAlsoBringsAReturnedVertex() {
+    assertThat(run("MATCH (:Client {id: 1})<--(s:Slip) RETURN s").graph().rounds()).isEqualTo(2);
+  }
 }

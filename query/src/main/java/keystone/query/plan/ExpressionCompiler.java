@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -54,6 +55,7 @@ import keystone.query.expression.Infix;
 import keystone.query.expression.KeyOf;
 import keystone.query.expression.LabelTest;
 import keystone.query.expression.Logic;
+import keystone.query.expression.MarkedLabels;
 import keystone.query.expression.Membership;
 import keystone.query.expression.PropertyOf;
 import keystone.query.expression.Quantification;
@@ -206,6 +208,17 @@ final class ExpressionCompiler {
       Expression onMarks = context.labels.onMarks(subject, label, test);
       if (onMarks != null) {
         return compile(onMarks);
+      }
+      Map<Integer, Expression> ofEach =
+          label == ReadSpec.ANY_LABEL && builder.findRead(slot) != null
+              ? context.labels.onMarksOfEach(subject, test)
+              : Map.of();
+      if (!ofEach.isEmpty()) {
+        return new MarkedLabels(
+            slot,
+            context.labels.passing(test).must(),
+            IntList.of(ofEach.keySet().stream().mapToInt(carrier -> carrier).toArray()),
+            compileAll(List.copyOf(ofEach.values())));
       }
     }
     LabelPlanner.Passing passing = context.labels.passing(test);

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +40,9 @@ final class LabelPlanner {
       return unsure;
     }
   }
+
+  /** Past this many marks, a whole row is less to read than a column for each. */
+  private static final int MOST_MARKS_APART = 16;
 
   private final Catalog catalog;
   private final int labelCount;
@@ -173,6 +177,21 @@ final class LabelPlanner {
     return identifying >= 0 && passing(test).unsure().get(identifying)
         ? rewritten(vertex, identifying, test)
         : null;
+  }
+
+  /**
+   * The same for a vertex whose identifying label is not known, by each label that needs one. Empty
+   * if there is none, or if they cannot all be had.
+   */
+  Map<Integer, Expression> onMarksOfEach(Expression vertex, LabelExpression test) {
+    BitSet unsure = passing(test).unsure();
+    if ((long) unsure.cardinality() * test.names().size() > MOST_MARKS_APART) {
+      return Map.of();
+    }
+    Map<Integer, Expression> each = new TreeMap<>();
+    unsure.stream()
+        .forEach(label -> each.computeIfAbsent(label, _ -> rewritten(vertex, label, test)));
+    return each.size() == unsure.cardinality() ? each : Map.of();
   }
 
   private @Nullable Expression rewritten(Expression vertex, int identifying, LabelExpression test) {

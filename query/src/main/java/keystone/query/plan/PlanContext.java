@@ -56,7 +56,7 @@ final class PlanContext {
   /** For EXPLAIN, the subqueries in each step's expressions. */
   final IdentityHashMap<Step, List<Pipeline>> subqueries = new IdentityHashMap<>();
 
-  /** By slot, the reads that check a vertex which was named by its key. */
+  /** By slot, the reads that check a vertex which was named by its key, or test its labels. */
   final Map<Integer, VertexRead> lookups = new HashMap<>();
 
   /** Whether the statement has one write, a DELETE, and reads nothing after it. */

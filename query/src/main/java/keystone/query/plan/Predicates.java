@@ -300,6 +300,10 @@ final class Predicates {
             .toList();
     ready.forEach(term -> term.mentions.variables.forEach(this::guardAgainstDeleted));
     ready.stream().filter(term -> !mayRead(term)).forEach(this::apply);
+    ready.stream()
+        .flatMap(term -> Stream.ofNullable(keepCarriers(term)))
+        .toList()
+        .forEach(this::fetchMarks);
     for (Term term : ready) {
       term.mentions.variables.forEach(this::pushIntoFetch);
     }
@@ -314,6 +318,40 @@ final class Predicates {
    */
   void applyUnrepeatable() {
     pending().stream().filter(term -> term.mentions.unrepeatable).forEach(this::apply);
+  }
+
+  /**
+   * For a test of labels that only marks can pass, drops the vertices that cannot have one. Returns
+   * the variable if it does, since a fetch of all that are left then reads no more than the test.
+   */
+  private @Nullable String keepCarriers(Term term) {
+    if (!(term.expression instanceof Expression.HasLabel(Expression.Variable subject, var test))
+        || !pending.contains(term)
+        || !(builder.scope.find(subject.name())
+            instanceof Binding.Vertex(int slot, int label, boolean mayBeNull))
+        || label != ReadSpec.ANY_LABEL
+        || mayBeNull
+        || builder.context.hasDynamicWrites
+        || !builder.context.isFresh(slot)
+        || builder.findRead(slot) != null) {
+      return null;
+    }
+    LabelPlanner labels = builder.context.labels;
+    List<LabelExpression> carriers =
+        labels.onMarksOfEach(subject, test).keySet().stream()
+            .<LabelExpression>map(LabelExpression.IdentifiedBy::new)
+            .toList();
+    if (carriers.isEmpty() || !labels.passing(test).must().isEmpty()) {
+      return null;
+    }
+    builder.filter(new Expression.HasLabel(subject, new LabelExpression.AnyOf(carriers)));
+    return subject.name();
+  }
+
+  /** The fetch brings whole rows if they turn out to be needed. */
+  private void fetchMarks(String node) {
+    int slot = builder.vertex(node).slot();
+    builder.context.lookups.put(slot, builder.readOf(node, slot));
   }
 
   private void pushIntoFetch(String variable) {
