@@ -31,3 +31,11 @@ It brings whole rows if the vertex is returned, as the old test did.
 
 A filter and a second label took 55.9 before, beside a control of 13.8. They now take 13.4, beside 9.9. Those are runs of two builds, not in turns. On three busy cores it was 109.5 beside 27.3, and then 33.4 beside 27.8.
 `CYPHER disable=traced_properties` turns it off.
+
+## Keys under an OR
+
+`(x.id = $a AND y.id = $b) OR (x.id = $b AND y.id = $a)` scanned a label. A union of one plan for each side would need its duplicates removed, and multiplies with each OR. So `ImpliedLists` only *adds*
+`x.id IN [$a, $b]` and the same for `y`, which the planner already knows what to do with. It went from 25.2 to 1.0, and the control takes 1.5.
+
+The lists work out their values for every row, and decide which rows reach the OR. So nothing else in the OR may be able to fail. A value is a literal, a parameter or a variable. It may be `row.k` or `startNode(r).id` too, unless a test of earlier variables alone may be its guard.
+`a.id = 1 OR b.id = 2` implies no list, and still scans. `CYPHER disable=implied_lists` turns it off.

@@ -20,6 +20,8 @@ public enum Optimisation {
   PUSHED_FILTERS,
   /** Applying a predicate as soon as its variables are bound, and not to whole matches. */
   EARLY_PREDICATES,
+  /** Adding the list of values that a property must be in, whichever side of an OR holds. */
+  IMPLIED_LISTS,
   /** Planning neighbouring MATCH or CREATE clauses as one. */
   JOINED_CLAUSES,
   /** Starting from a scan of edges, or from one scan for each label. */

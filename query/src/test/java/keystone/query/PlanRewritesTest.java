@@ -1,9 +1,11 @@
 package keystone.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import keystone.model.KeystoneException;
 import keystone.model.read.ReadSpec;
 import keystone.query.testing.MemoryDatabase;
 import keystone.query.testing.MemoryDatabase.Outcome;
@@ -115,5 +117,47 @@ final class PlanRewritesTest {
   @Test
   void thatFetchAlsoBringsAReturnedVertex() {
     assertThat(run("MATCH (:Client {id: 1})<--(s:Slip) RETURN s").graph().rounds()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (x:Client)-->(y:Client) WHERE (x.id = $a AND y.id = $b) OR ($a = y.id AND x.id = $b) RETURN x.id, y.id",
+        "MATCH (x:Client)--(y) WHERE (x.id IN [1, 1.0, null] AND y.memo > 9) OR (x.id = 2 AND (y.at = 1 OR y:Client)) RETURN x.id, y.id",
+        "UNWIND [{k: 1}, {k: 2}, null] AS row OPTIONAL MATCH (x:Client) WHERE (x.id = row.k AND x.name = 'c1') OR x.id = 3 RETURN row, x.id",
+        """
+        MATCH (:Client {id: 1})-[e:TRUSTS*1..2]->() RETURN [r IN e | size([(x:Client)-[:TRUSTS]->(y:Client)
+        WHERE (x.id = startNode(r).id AND y.id = endNode(r).id) OR (x.id = endNode(r).id AND y.id = startNode(r).id) | 1])]
+        """
+      })
+  void keysUnderAnOrAreSought(String statement) {
+    assertThat(agree(statement).graph().reads())
+        .noneMatch(read -> read instanceof ReadSpec.Scan || read instanceof ReadSpec.EdgeScan);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(x.id = 1 AND y.id = 5) OR y.id = 4",
+        "(x.id = 1 AND y.id = 5) OR NOT (x.id = 2 AND y.id = 2)",
+        "(x.id = 1 AND y.id = 5) OR (x.id = y.id AND y.id > 3)",
+        "(zero <> 0 AND x.id = 1 / zero) OR x.id = 2"
+      })
+  void aSideThatNamesNoValueKeepsItsRows(String test) {
+    agree("WITH 0 AS zero MATCH (x:Client)-->(y:Client) WHERE " + test + " RETURN x.id, y.id");
+  }
+
+  @Test
+  void aGuardedValueIsNotWorkedOutFirst() {
+    agree(
+        "UNWIND [{k: 1}, 7] AS row MATCH (x:Client) WHERE (row IS :: MAP AND x.id = row.k) OR x.id = 3 RETURN x.id");
+  }
+
+  @Test
+  void aSideThatFailsStillFails() {
+    assertThatThrownBy(
+            () -> run("MATCH (x:Client) WHERE (1 / x.id > 0 AND x.id = 1) OR x.id = 2 RETURN x"))
+        .isInstanceOf(KeystoneException.class)
+        .hasMessageContaining("zero");
   }
 }

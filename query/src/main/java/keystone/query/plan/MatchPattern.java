@@ -255,7 +255,11 @@ final class MatchPattern {
         && operator == UnaryOperator.NOT) {
       predicates.add(new Expression.HasLabel(subject, new LabelExpression.Not(test)));
     } else {
-      predicates.add(asMembership(predicate));
+      Expression term = asMembership(predicate);
+      if (builder.context.uses(Optimisation.IMPLIED_LISTS)) {
+        predicates.addAll(ImpliedLists.of(term, builder, fresh));
+      }
+      predicates.add(term);
     }
   }
 
