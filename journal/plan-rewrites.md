@@ -39,3 +39,24 @@ A filter and a second label took 55.9 before, beside a control of 13.8. They now
 
 The lists work out their values for every row, and decide which rows reach the OR. So nothing else in the OR may be able to fail. A value is a literal, a parameter or a variable. It may be `row.k` or `startNode(r).id` too, unless a test of earlier variables alone may be its guard.
 `a.id = 1 OR b.id = 2` implies no list, and still scans. `CYPHER disable=implied_lists` turns it off.
+
+## A repeated link from both ends
+
+`(user)-[:PAID*1..3]-(shop)` went on from all 600,000 edges of a large shop beside the user. Path selectors already read from both ends, and list the paths of each length in memory, so `TwoEndedPaths` reuses that.
+
+| Option | Why not, or why |
+|---|---|
+| Always from both ends | The target is often the hub. A search of three small hops would first read thousands of its edges. Not built |
+| Go on from where the first search stopped | It goes deep first, so no level is whole. Not built |
+| **From one end until a level passes 8,192 paths, then again from both** | Chosen. A narrow search reads just what it did. The few paths that it finds are held until it is sure to finish |
+
+| Between two keys | Off | On | |
+|---|---|---|---|
+| `*1..3` past the large shop | 710 | 12.4 | Three written hops take 5.3 |
+| Clients, `*1..2` | 0.6 | 0.6 | Stays with one end |
+| Clients, `*1..3` | 1.9 | **2.6** | Just past the bound, so the first search is wasted |
+| Clients, `*1..4` | 18.0 | 4.7 | |
+| 300 clients to one, `*1..2` | 17.1 | **21.9** | Their searches shared their reads from one end |
+
+So a band just past the bound loses up to 40%. A higher bound would only move it. If the two-ended search holds too much, or a test fails on an edge that it reads, each row goes back to one end.
+`CYPHER disable=meeting_searches` turns it off.

@@ -30,7 +30,7 @@ public enum Optimisation {
   ORDERED_EDGES,
   /** Testing {@code all} and {@code none} over a path at each step. */
   STEPWISE_CONDITIONS,
-  /** Finding shortest paths where two searches meet, and not by trying each length. */
+  /** Finding paths between bound ends where two searches meet, and not from one end alone. */
   MEETING_SEARCHES,
   /** Following a bound list of edges, and not comparing each path with it. */
   BOUND_PATHS,

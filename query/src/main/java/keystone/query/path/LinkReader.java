@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * much is given up, and the states of its side weigh more until one succeeds.
  */
 final class LinkReader {
-  private static final int USUAL_ARCS_PER_STATE = 32;
-  private static final int LEAST_ARCS_GIVEN_UP = 8 * Batch.ROWS;
+  static final int USUAL_ARCS_PER_STATE = 32;
+  static final int LEAST_ARCS_GIVEN_UP = 8 * Batch.ROWS;
   private static final int PENALTY = 8;
 
   private final Execution execution;
@@ -25,6 +25,7 @@ final class LinkReader {
   private final OrderedPathsStep.Strides strides;
   private final int[] liveItems;
   private final int listCount;
+  private final int leastGivenUp;
   private final Memory.Reservation memory;
   private final Side ofStart = new Side();
   private final Side ofTarget = new Side();
@@ -33,19 +34,24 @@ final class LinkReader {
     long arcsPerState = USUAL_ARCS_PER_STATE;
   }
 
-  /** The first of the live items go into lists, and the next repetition recalls the others. */
+  /**
+   * The first of the live items go into lists, and the next repetition recalls the others. No read
+   * is given up before it has so many arcs.
+   */
   LinkReader(
       Execution execution,
       Batch batch,
       OrderedPathsStep.Strides strides,
       int[] liveItems,
       int listCount,
+      int leastGivenUp,
       Memory.Reservation memory) {
     this.execution = execution;
     this.batch = batch;
     this.strides = strides;
     this.liveItems = liveItems;
     this.listCount = listCount;
+    this.leastGivenUp = leastGivenUp;
     this.memory = memory;
   }
 
@@ -78,7 +84,7 @@ final class LinkReader {
     long most =
         strides.backward() == null
             ? Long.MAX_VALUE
-            : Math.max(LEAST_ARCS_GIVEN_UP, frontier.size() * side.arcsPerState);
+            : Math.max(leastGivenUp, frontier.size() * side.arcsPerState);
     if (frontier.read(
         execution, batch, memory, () -> frontier.found.size() > most || tooMuch.getAsBoolean())) {
       side.arcsPerState = USUAL_ARCS_PER_STATE;

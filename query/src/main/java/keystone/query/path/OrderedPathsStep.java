@@ -106,7 +106,14 @@ public final class OrderedPathsStep extends StreamingStep {
     }
     Memory.Reservation memory = execution.reserve();
     LinkReader reader =
-        new LinkReader(execution, batch, strides, liveItems, liveLists.length, memory);
+        new LinkReader(
+            execution,
+            batch,
+            strides,
+            liveItems,
+            liveLists.length,
+            LinkReader.LEAST_ARCS_GIVEN_UP,
+            memory);
     Deque<Pair> waiting = new ArrayDeque<>();
     BooleanSupplier isCramped = () -> open.size() > 1 && Search.isCramped(execution, memory);
     boolean more = true;

@@ -2,10 +2,13 @@ package keystone.query.path;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If only the distinct far ends matter, or the least length to each, it does a {@link Reach}
  * search instead, which visits each vertex once however many paths lead there.
+ *
+ * <p>Between bound ends, a search that fans out starts again as {@link TwoEndedPaths}.
  */
 public final class RepeatStep extends StreamingStep {
   private static final int PATH_BYTES = 64;
@@ -41,6 +46,7 @@ public final class RepeatStep extends StreamingStep {
   private final Stride stride;
   private final Stride last;
   private final Cycles.@Nullable Crossing crossing;
+  private @Nullable Stride backward;
   private int[] liveLists = {};
   // The live lists, and then the items that the next repetition recalls.
   private int[] liveItems = {};
@@ -57,6 +63,7 @@ public final class RepeatStep extends StreamingStep {
    * @param first the first repetition, if the others differ from it by comparing their edge with
    *     the one before
    * @param last the repetition that reaches the upper bound
+   * @param backward a repetition from the far end, if that is bound and can be searched from
    * @param crossing how the stride's edge is crossed, or null if every path must be listed
    */
   public RepeatStep(
@@ -64,11 +71,13 @@ public final class RepeatStep extends StreamingStep {
       @Nullable Stride first,
       Stride stride,
       Stride last,
+      @Nullable Stride backward,
       Cycles.@Nullable Crossing crossing) {
     this.first = first == null ? stride : first;
     this.link = link;
     this.stride = stride;
     this.last = last;
+    this.backward = backward;
     this.crossing = crossing;
   }
 
@@ -91,9 +100,12 @@ public final class RepeatStep extends StreamingStep {
             && (Reach.isPlain(link, stride)
                 || (long) (link.max() - link.min()) * stride.edges().size() > MOST_LISTED_SPAN)
             && liveItems.length == 0
-            && strides().size() == 1
+            && first.equals(stride)
+            && last.equals(stride)
             && !trailNeeded
             && (onlyLeastLength || !lengthNeeded);
+    // From both ends, paths come late and in another order.
+    backward = onlyEnds || stable || demand.stopsEarly() ? null : backward;
     demand.mayDropRows();
     if (link.into()) {
       demand.use(link.toSlot());
@@ -112,7 +124,7 @@ public final class RepeatStep extends StreamingStep {
   }
 
   private List<Stride> strides() {
-    return Stream.of(first, stride, last).distinct().toList();
+    return Stream.of(first, stride, last, backward).filter(Objects::nonNull).distinct().toList();
   }
 
   @Override
@@ -137,6 +149,67 @@ public final class RepeatStep extends StreamingStep {
                       execution, link, stride, requireNonNull(crossing), lengthNeeded, batch, group)
                   .run(next));
     }
+    Predicate<Paths> emitting = paths -> paths.length() < link.min() || emit(batch, paths, next);
+    if (backward == null) {
+      return walk(execution, batch, rows, emitting);
+    }
+    Memory.Reservation memory = execution.reserve();
+    List<Paths> few = walkIfNarrow(execution, batch, rows, memory);
+    boolean more = few != null && few.stream().allMatch(emitting);
+    memory.release();
+    return few != null ? more : meet(execution, batch, rows, emitting);
+  }
+
+  /**
+   * The paths that reach their targets, or null once those of some length have become many. Until
+   * then one end is the cheaper way, since the other may be a hub.
+   */
+  private @Nullable List<Paths> walkIfNarrow(
+      Execution execution, Batch batch, IntArrayList rows, Memory.Reservation memory) {
+    int most = Math.max(Batch.ROWS, LinkReader.USUAL_ARCS_PER_STATE * rows.size());
+    Int2IntOpenHashMap countsByLength = new Int2IntOpenHashMap();
+    List<Paths> found = new ArrayList<>();
+    boolean isNarrow =
+        walk(
+            execution,
+            batch,
+            rows,
+            paths -> {
+              Paths arrived = endingAtTarget(batch.vertices(link.toSlot()), paths);
+              if (!arrived.rows().isEmpty()) {
+                found.add(arrived);
+                memory.grow(sizeBytes(arrived));
+              }
+              countsByLength.addTo(paths.length(), paths.rows().size());
+              return countsByLength.get(paths.length()) <= most
+                  && !Search.isCramped(execution, memory);
+            });
+    return isNarrow ? found : null;
+  }
+
+  private boolean meet(
+      Execution execution, Batch batch, IntArrayList rows, Predicate<Paths> taker) {
+    TwoEndedPaths search =
+        new TwoEndedPaths(
+            execution,
+            link,
+            new OrderedPathsStep.Strides(stride, stride, backward),
+            liveItems,
+            batch,
+            taker);
+    return Search.inGroupsThatFit(
+        rows,
+        group -> {
+          Search.Outcome outcome = search.run(group);
+          return outcome == Search.Outcome.TOO_LARGE && group.size() == 1
+              ? Search.Outcome.of(walk(execution, batch, new IntArrayList(group), taker))
+              : outcome;
+        });
+  }
+
+  /** Gives the paths of every length from the rows' starts, until the taker returns false. */
+  private boolean walk(
+      Execution execution, Batch batch, IntArrayList rows, Predicate<Paths> taker) {
     Memory.Reservation memory = execution.reserve();
     PendingPaths pending = new PendingPaths(stable);
     VertexColumn starts = batch.vertices(link.fromSlot()).gather(rows.elements(), rows.size());
@@ -146,7 +219,7 @@ public final class RepeatStep extends StreamingStep {
             pending.add(paths);
             memory.grow(sizeBytes(paths));
           }
-          return paths.length() < link.min() || emit(batch, paths, next);
+          return taker.test(paths);
         };
     boolean more =
         reached.test(new Paths(0, rows, starts, Collections.nCopies(rows.size(), Trail.EMPTY)));
@@ -247,7 +320,7 @@ public final class RepeatStep extends StreamingStep {
   public Description describe() {
     return new Description(
         onlyEnds ? "VarLengthExpand(Pruning)" : "VarLengthExpand",
-        link.pattern(),
+        link.pattern() + (backward == null ? "" : " or from both ends"),
         strides().stream().map(Stride::pipeline).toList());
   }
 }

@@ -78,6 +78,18 @@ public final class Trail {
     return extended;
   }
 
+  /** The trail of repetitions that cross no edge twice. */
+  static Trail along(List<Neighbourhood.Arc> arcs) {
+    Trail trail = EMPTY;
+    for (Neighbourhood.Arc arc : arcs) {
+      long[] ids = arc.edgeIds();
+      for (int i = 0; i < ids.length; i++) {
+        trail = new Trail(trail, ids[i], i == ids.length - 1 ? arc.items().toArray() : NO_ITEMS);
+      }
+    }
+    return trail;
+  }
+
   /** An item of the newest repetition. */
   @Nullable Object newest(int item) {
     return items[item];

@@ -81,8 +81,19 @@ final class RepeatPlanner {
             && builder.scope.has(link.to(reversed))
             && repeatOf(link).max() != PathPattern.Repeat.UNBOUNDED;
     Stride last = closes ? strides.planLast(builder, reversed) : stride;
+    Cycles.Crossing crossing = crossingOf(link);
+    boolean meets =
+        first == null
+            && crossing != null
+            && builder.scope.has(link.to(reversed))
+            && builder.context.uses(Optimisation.MEETING_SEARCHES);
+    if (meets && link.syntax() instanceof PathPattern.Group) {
+      // A search from there tests it too.
+      builder.confirm(link.to(reversed));
+    }
+    Stride backward = meets ? strides.plan(builder, !reversed, false) : null;
     Repetition repetition = bind(link, reversed, strides.listNames());
-    builder.add(new RepeatStep(repetition, first, stride, last, crossingOf(link)));
+    builder.add(new RepeatStep(repetition, first, stride, last, backward, crossing));
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 
