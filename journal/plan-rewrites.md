@@ -60,3 +60,17 @@ The lists work out their values for every row, and decide which rows reach the O
 
 So a band just past the bound loses up to 40%. A higher bound would only move it. If the two-ended search holds too much, or a test fails on an edge that it reads, each row goes back to one end.
 `CYPHER disable=meeting_searches` turns it off.
+
+## Many new labels and types
+
+[Dynamic names](dynamic-labels.md) were thought to slow down with their number. Only *new* ones did. Each took a round to the directory, and outdated the other names' plans. A batch's are now made together.
+
+| 10,000 rows, single runs of two builds | Before | After |
+|---|---|---|
+| 10 new types | 101 | 91 |
+| 500 new types | 1,727 | 131 |
+| 500 new labels | 1,270 | 136 |
+| 500 types that exist | 64 | 123, beside 79 for 10 |
+
+The last row's runs differ in warmth and in the size of the catalog, and nothing was changed for it. Lists of labels still make their names one list at a time, as does `SET n:$(x)`, which was not measured.
+`CYPHER disable=batched_writes` turns it off.

@@ -11,7 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import keystone.cypher.Optimisation;
+import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
@@ -60,6 +63,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
   private final Pipeline shown;
   private final int cacheConstant;
   private final int mostCached;
+  private final boolean makesNamesTogether;
   private boolean inStableOrder;
 
   /** The plans of one run. */
@@ -81,6 +85,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
     this.shown = shown;
     this.cacheConstant = context.newConstant();
     this.mostCached = context.mostVariants();
+    this.makesNamesTogether = context.writes && context.uses(Optimisation.BATCHED_WRITES);
   }
 
   @Override
@@ -100,6 +105,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
     for (int row = 0; row < batch.size(); row++) {
       groups.computeIfAbsent(names.get(row), _ -> new IntArrayList()).add(row);
     }
+    makeNames(execution, groups.keySet());
     boolean regroups =
         grouping == Grouping.ALL
             || groups.size() == 1
@@ -128,6 +134,32 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
       rows.add(names);
     }
     return rows;
+  }
+
+  /**
+   * Makes the groups' new names together. Each change of the catalog takes a round to the
+   * directory, and outdates every plan. Lists of labels are left out, since the order in which
+   * those are made decides which of them identifies a vertex.
+   */
+  private void makeNames(Execution execution, Set<List<List<String>>> groups) {
+    if (!makesNamesTogether) {
+      return;
+    }
+    Catalog catalog = execution.catalog();
+    Predicate<String> isNew =
+        name ->
+            catalog.labels().token(name) == Catalog.UNKNOWN
+                && catalog.types().token(name) == Catalog.UNKNOWN;
+    NewNames all = new NewNames(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (List<List<String>> names : groups) {
+      if (names.stream().allMatch(list -> list.size() == 1)
+          && names.stream().map(List::getFirst).anyMatch(isNew)) {
+        all.addAll(plansFor(execution, names).under(catalog).newNames());
+      }
+    }
+    if (!all.isEmpty()) {
+      all.createIn(execution.graph());
+    }
   }
 
   private static List<IntArrayList> neighbours(List<?> names) {
