@@ -74,3 +74,20 @@ So a band just past the bound loses up to 40%. A higher bound would only move it
 
 The last row's runs differ in warmth and in the size of the catalog, and nothing was changed for it. Lists of labels still make their names one list at a time, as does `SET n:$(x)`, which was not measured.
 `CYPHER disable=batched_writes` turns it off.
+
+## Tried and left
+
+**Returning whole vertices.** A million with six properties took 7 to 8 s, and two of their properties 1.6 s. The JavaScript client used 5.5 to 6.4 s of CPU for that, the proxy 3.7 to 4.8, and the nodes about 1. The guess was that rows
+were fetched twice, and they are not. The proxy's profile is flat: 30% writing the reply, 13% looking rows up in a map, 10% hashing ids of a label past the first 1,024, and 8% building maps. Nothing was changed. The two CPU times
+add up to little more than the whole, which suggests that client and proxy mostly take turns, a thousand rows at a time. Working ahead of the client is what to try next.
+
+**Wider groups of searches.** Distinct ends of `*0..` from 30,000 starts are found 256 starts at a time. [Widening the groups while they stay small](wider-groups-of-searches.patch) cut a test's rounds from 18 to under 6, but the
+time stayed: 94.8 before and 99.5 after, on three busy cores, beside a control of 61. The cost there is the objects of each search. It may pay where a round is slow, which was not measured.
+
+**Not tried:** ordering links by counts, joining branches by hash, taking a repeated link first, and choosing between two indexes. They need statistics.
+
+## Tests
+
+`PlanRewritesTest`, `TwoEndedPathsTest` and `DynamicNamesTest` compare with the rewrite disabled, and count rounds and reads. `RandomRewrites` mixes the first four with writes, against Neo4j and `CYPHER disable=all`.
+`LimitedUserTest` has their forms too, but its graph is too small to postpone a fetch or to start from both ends.
+So the differential test, part of that one, and the planner's unit tests, were run once more with those bounds at zero, for one seed. No answer differed.

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import keystone.acceptance.Servers;
 import keystone.acceptance.differential.Verdicts.Verdict;
 import keystone.bench.system.Neo4jServer;
@@ -34,6 +35,7 @@ class DifferentialTest {
   private static final int STORIES_PER_SEED = 30;
   private static final int SCOPES_PER_SEED = 150;
   private static final int EDGE_IDS_PER_SEED = 40;
+  private static final int REWRITES_PER_SEED = 40;
   private static final int MERGES_PER_SEED = 100;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
@@ -67,7 +69,7 @@ class DifferentialTest {
   }
 
   @Test
-  void pathModesReductionsAndEdgeIdsAgreeWithNeo4j() throws IOException {
+  void pathModesEdgeIdsAndRewritesAgreeWithNeo4j() throws IOException {
     try (Servers servers = Servers.start()) {
       servers.onBoth("UNWIND range(0, 5) AS i CREATE (:$(['A', 'B'][i % 2]) {k: i})");
       servers.onBoth(
@@ -91,7 +93,16 @@ class DifferentialTest {
           "MATCH (a)-[r]-(b) WHERE type(r) IN ['R', 'S'][..a.k % 3] AND labels(b) = labels(a) RETURN a.k, b.k";
       verdicts.judgeRead("listed", servers.askKeystone(byRow, Map.of(), false), byRow, byFilter);
       for (long seed = first; seed < first + seeds; seed++) {
-        compareEdgeIds(servers, seed);
+        compare(
+            servers,
+            seed,
+            RandomEdgeIds::generate,
+            EDGE_IDS_PER_SEED,
+            "MATCH ()-[r]->() RETURN properties(r)");
+      }
+      RandomRewrites.SETUP.forEach(servers::onBoth);
+      for (long seed = first; seed < first + seeds; seed++) {
+        compare(servers, seed, RandomRewrites::generate, REWRITES_PER_SEED, RandomRewrites.STATE);
       }
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
@@ -132,12 +143,13 @@ class DifferentialTest {
     }
   }
 
-  private void compareEdgeIds(Servers servers, long seed) {
+  /** Takes the query whose answer shows what the statements have written. */
+  private void compare(
+      Servers servers, long seed, Function<Dice, String> generator, int count, String state) {
     Dice dice = new Dice(seed);
-    for (int i = 0; i < EDGE_IDS_PER_SEED; i++) {
-      String text = RandomEdgeIds.generate(dice);
-      Servers.Reply ours =
-          servers.tryOnKeystone(text, Map.of(), "MATCH ()-[r]->() RETURN properties(r)");
+    for (int i = 0; i < count; i++) {
+      String text = generator.apply(dice);
+      Servers.Reply ours = servers.tryOnKeystone(text, Map.of(), state);
       verdicts.agree("seed " + seed, ours.differenceFromKeystone("disable=all " + text));
       verdicts.agree("seed " + seed, ours.differenceFromNeo4j(text));
     }

@@ -65,7 +65,11 @@ final class RandomStatements {
             "a.id = " + random.nextInt(4),
             unwind.isEmpty() ? "b.id = " + random.nextInt(12) : "b.id = k",
             pick("e.w = " + random.nextInt(5), "e.w > a.v", "e.w < 3", "1 / (e.w - 99) <= 0"),
-            pick("b.v > 1", "a.id IN [0, 1, 2]", "EXISTS { (b)" + edge("") + node("") + " }"))) {
+            pick(
+                "b.v > 1",
+                "a.id IN [0, 1, 2]",
+                "((a.id = 1 AND b.v = 2) OR (a.id IN [0, 2] AND b.v = 1))",
+                "EXISTS { (b)" + edge("") + node("") + " }"))) {
       if (random.nextInt(5) < 2) {
         tests.add(test);
       }
@@ -96,6 +100,10 @@ final class RandomStatements {
         "RETURN DISTINCT a.id",
         "RETURN a.id, labels(b), b.id, properties(e)",
         "RETURN e.w ORDER BY e.w DESC LIMIT 3",
+        "RETURN b.v, b.mail ORDER BY b.v, b.mail LIMIT 3",
+        "WITH b, a ORDER BY b.v LIMIT 1000 RETURN b.mail, a.v, b:Flagged",
+        "MATCH (b)" + edge("") + "(c:Flagged) RETURN c.v",
+        "MATCH (a)-[*1..2]-(b) RETURN count(*)",
         "RETURN endNode(e).v, startNode(e).v",
         "OPTIONAL MATCH (b)" + edge("f") + node("c") + " RETURN f.w, c.id",
         "RETURN COUNT { (a)" + edge("") + node("") + " }",
