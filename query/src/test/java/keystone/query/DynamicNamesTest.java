@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,5 +33,13 @@ final class DynamicNamesTest {
     assertThat(together.begin().catalog().version() - before).isBetween(1L, 3L);
     assertThat(together.run(GRAPH).rows())
         .containsExactlyInAnyOrderElementsOf(apart.run(GRAPH).rows());
+  }
+
+  @Test
+  void aLaterRowDoesNotDecideWhichLabelOfAListComesFirst() {
+    String statement = "UNWIND [['B', 'A'], ['A']] AS names CREATE (v:$(names)) RETURN labels(v)";
+
+    assertThat(new MemoryDatabase(1).run(statement).rows())
+        .isEqualTo(new MemoryDatabase(1).run("CYPHER disable=all " + statement).rows());
   }
 }

@@ -138,8 +138,8 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
 
   /**
    * Makes the groups' new names together. Each change of the catalog takes a round to the
-   * directory, and outdates every plan. Lists of labels are left out, since the order in which
-   * those are made decides which of them identifies a vertex.
+   * directory, and outdates every plan. It stops at the first list of labels, since the order in
+   * which those are made decides which of them identifies a vertex.
    */
   private void makeNames(Execution execution, Set<List<List<String>>> groups) {
     if (!makesNamesTogether) {
@@ -152,8 +152,10 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
                 && catalog.types().token(name) == Catalog.UNKNOWN;
     NewNames all = new NewNames(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (List<List<String>> names : groups) {
-      if (names.stream().allMatch(list -> list.size() == 1)
-          && names.stream().map(List::getFirst).anyMatch(isNew)) {
+      if (names.stream().anyMatch(list -> list.size() != 1)) {
+        break;
+      }
+      if (names.stream().map(List::getFirst).anyMatch(isNew)) {
         all.addAll(plansFor(execution, names).under(catalog).newNames());
       }
     }
