@@ -37,7 +37,7 @@ A filter and a second label took 55.9 before, beside a control of 13.8. They now
 `(x.id = $a AND y.id = $b) OR (x.id = $b AND y.id = $a)` scanned a label. A union of one plan for each side would need its duplicates removed, and multiplies with each OR. So `ImpliedLists` only *adds*
 `x.id IN [$a, $b]` and the same for `y`, which the planner already knows what to do with. It went from 25.2 to 1.0, and the control takes 1.5.
 
-The lists work out their values for every row, and decide which rows reach the OR. So nothing else in the OR may be able to fail. A value is a literal, a parameter or a variable. It may be `row.k` or `startNode(r).id` too, unless a test of earlier variables alone may be its guard.
+The lists work out their values for every row, and decide which rows reach the OR. So nothing else in the OR may be able to fail. A value is a literal, a parameter or a variable. At first it could be `row.k` or `startNode(r).id` too, which [made some statements spin](bugs/040-plan-rewrites-checked.md). `properties-in-implied-lists.patch` has that part.
 `a.id = 1 OR b.id = 2` implies no list, and still scans. `CYPHER disable=implied_lists` turns it off.
 
 ## A repeated link from both ends
@@ -72,7 +72,7 @@ So a band just past the bound loses up to 40%. A higher bound would only move it
 | 500 new labels | 1,270 | 136 |
 | 500 types that exist | 64 | 123, beside 79 for 10 |
 
-The last row's runs differ in warmth and in the size of the catalog, and nothing was changed for it. Lists of labels still make their names one list at a time, as does `SET n:$(x)`, which was not measured.
+The last row's runs differ in warmth and in the size of the catalog, and nothing was changed for it. From the first list of labels on, names are still made one list at a time, as in `SET n:$(x)`, which was not measured.
 `CYPHER disable=batched_writes` turns it off.
 
 ## Tried and left

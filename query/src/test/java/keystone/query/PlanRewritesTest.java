@@ -124,11 +124,7 @@ final class PlanRewritesTest {
       strings = {
         "MATCH (x:Client)-->(y:Client) WHERE (x.id = $a AND y.id = $b) OR ($a = y.id AND x.id = $b) RETURN x.id, y.id",
         "MATCH (x:Client)--(y) WHERE (x.id IN [1, 1.0, null] AND y.memo > 9) OR (x.id = 2 AND (y.at = 1 OR y:Client)) RETURN x.id, y.id",
-        "UNWIND [{k: 1}, {k: 2}, null] AS row OPTIONAL MATCH (x:Client) WHERE (x.id = row.k AND x.name = 'c1') OR x.id = 3 RETURN row, x.id",
-        """
-        MATCH (:Client {id: 1})-[e:TRUSTS*1..2]->() RETURN [r IN e | size([(x:Client)-[:TRUSTS]->(y:Client)
-        WHERE (x.id = startNode(r).id AND y.id = endNode(r).id) OR (x.id = endNode(r).id AND y.id = startNode(r).id) | 1])]
-        """
+        "UNWIND [1, 2, null] AS k OPTIONAL MATCH (x:Client) WHERE (x.id = k AND x.name = 'c1') OR x.id = 3 RETURN k, x.id"
       })
   void keysUnderAnOrAreSought(String statement) {
     assertThat(agree(statement).graph().reads())
@@ -147,10 +143,16 @@ final class PlanRewritesTest {
     agree("WITH 0 AS zero MATCH (x:Client)-->(y:Client) WHERE " + test + " RETURN x.id, y.id");
   }
 
-  @Test
-  void aGuardedValueIsNotWorkedOutFirst() {
-    agree(
-        "UNWIND [{k: 1}, 7] AS row MATCH (x:Client) WHERE (row IS :: MAP AND x.id = row.k) OR x.id = 3 RETURN x.id");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UNWIND [{k: 1}, 7] AS v MATCH (x:Client) WHERE (v IS :: MAP AND x.id = v.k)",
+        "UNWIND [{k: 1}, 7] AS v MATCH (x:Client) WHERE (x.name = 'nobody' AND x.id = v.k)",
+        "MATCH (:Client {id: 1})-[r]->() UNWIND [r, 7] AS v MATCH (x:Client) WHERE (x.name = 'nobody' AND x.id = startNode(v).id)",
+        "OPTIONAL MATCH (x:Nobody) WHERE (x.id = $a.k AND x.at > 1)"
+      })
+  void aValueThatNoRowReachesDoesNotFail(String start) {
+    agree(start + " OR x.id = 3 RETURN x.id");
   }
 
   @Test

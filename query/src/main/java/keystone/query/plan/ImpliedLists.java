@@ -1,7 +1,6 @@
 package keystone.query.plan;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,8 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
-import keystone.cypher.ast.Expressions;
-import keystone.cypher.function.ScalarFunction;
 
 /**
  * Finds the properties that every side of an OR names the values of. From {@code (a.id = 1 AND b.id
@@ -21,10 +18,6 @@ final class ImpliedLists {
   private final Builder builder;
   private final Set<String> fresh;
   private boolean mayFail;
-  // Whether a value needs its variable to be of some type, and whether a test may be there to see
-  // to it.
-  private boolean needsType;
-  private boolean mayGuard;
 
   private ImpliedLists(Builder builder, Set<String> fresh) {
     this.builder = builder;
@@ -48,7 +41,7 @@ final class ImpliedLists {
             lists.add(
                 new Expression.Binary(
                     BinaryOperator.IN, property, new Expression.ListLiteral(List.copyOf(values)))));
-    return finder.mayFail || (finder.needsType && finder.mayGuard) ? List.of() : lists;
+    return finder.mayFail ? List.of() : lists;
   }
 
   /** For some properties, values of which each has one wherever the test is true. */
@@ -73,16 +66,11 @@ final class ImpliedLists {
     } else {
       noteOther(test);
     }
-    needsType |=
-        values.values().stream()
-            .flatMap(Set::stream)
-            .anyMatch(value -> !Expressions.children(value).isEmpty());
     return values;
   }
 
   private void noteOther(Expression test) {
     mayFail |= Failures.mayFail(test, builder.scope);
-    mayGuard |= Collections.disjoint(Mentions.of(test).variables, fresh);
   }
 
   private static Map<Expression, Set<Expression>> joined(
@@ -103,18 +91,14 @@ final class ImpliedLists {
         && fresh.contains(name);
   }
 
-  /** Whether it is known before the MATCH, and can fail only on a value of the wrong type. */
+  /**
+   * Whether it is known before the MATCH, and cannot fail. A list is worked out for rows whose side
+   * of the OR is not, and {@link RestOfMatch} would find a failed one again in the OR, without end.
+   */
   private boolean isKnown(Expression side) {
     return switch (side) {
       case Expression.Literal _, Expression.Parameter _ -> true;
       case Expression.Variable(String name) -> builder.scope.has(name);
-      case Expression.Property(var subject, _) ->
-          !builder.context.mayMeetDeleted
-              && !(subject instanceof Expression.Property)
-              && isKnown(subject);
-      case Expression.FunctionCall(var function, var arguments) ->
-          (function == ScalarFunction.START_NODE || function == ScalarFunction.END_NODE)
-              && isKnown(arguments.getFirst());
       default -> false;
     };
   }
