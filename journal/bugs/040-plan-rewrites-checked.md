@@ -1,8 +1,9 @@
 # A check of the plan rewrites
 
-Someone who did not write [the rewrites](../plan-rewrites.md) ran about 90 statements on three storage nodes, each also with `CYPHER disable=all`. For six of them the answer was worked out
+Someone who did not write [the rewrites](../plan-rewrites.md) ran about 90 statements on three storage nodes, each also with `CYPHER disable=all`. For seven of them the answer was worked out
 by hand as well. The graph was large enough to postpone fetches (1,400 vertices after a hop) and to search from both ends (22,200 paths, confirmed by `PROFILE`). A third of the reads ran again after a
 transaction's own writes and deletes, pulled seven rows at a time, and as a user with hidden keys, labels and properties. Twelve ran as a user who may do little but traverse, and five under `asOf`.
+About fifty ran after two labels' keys were released, most of them with some old keys changed, reused or removed.
 
 ## Found and fixed before any release
 
@@ -19,7 +20,9 @@ Leaving the implied lists out of `RestOfMatch` would only have ended the loop.
 
 - `(x.name AND x.id = 99) OR x.id = 98` no longer fails for a name that is a string, if neither key exists. The rows that would fail are not read, as in any lookup by key.
 - A statement that fails has made the names of its whole batch. Quotas were not tried.
-- Not tried: searches that run short of memory, long unbounded chains, cursors of pages, and moves or faults during a late fetch.
+- An unbounded link along a chain of 1,500, after one level of 9,000 leaves, is right but slower from both ends: 2,107 against 543 ms directed, 5,537 against 436 undirected, and 359 against 279 for `*1400..1500`.
+  These are single cold runs beside a build, with the new plan first. The last pair suggests that the cost is in listing each length apart.
+- Not tried: searches that run short of memory, cursors of pages, and moves or faults during a late fetch.
 
 ## `SpringDataTest`
 
