@@ -21,7 +21,7 @@ final class CatalogChangesTest {
 
   @BeforeEach
   void loadAnAccount() {
-    database.run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS UNIQUE");
+    database.run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS KEY");
     database.run("CREATE (:Account {id: 1, credit: 100})-[:OWNS]->(:Card)");
   }
 
