@@ -407,3 +407,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Ids told the order of hidden keys](040-ids-told-the-order-of-hidden-keys.md)
 - [A repeat found its own checkpoint](040-a-repeat-found-its-own-checkpoint.md)
 - [A check of released keys](040-released-keys-checked.md)
+- [A check of deferring backups, the commit path, hot data and the deleted relays](040-check-of-the-main-job.md)
