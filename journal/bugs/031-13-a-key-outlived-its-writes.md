@@ -27,6 +27,6 @@ hashes as there are partitions. None of this was timed.
 **What remains.** Each was only reasoned about.
 
 - A record that was written below level 3 has no list, and stays.
-- If two rebuilds in a row each take back a part of one transaction, its key stays.
+- If two rebuilds in a row each take back a part of one transaction, its key stays. That has since been [fixed](a-key-outlived-two-losses.md).
 
 The key of a transaction with only a command was lost with its partition too. That has [its own entry](031-found-a-rebuild-forgot-a-commands-key.md).

@@ -13,9 +13,9 @@ new, so each departure makes it smaller. Closing it after any loss was rejected:
 somebody's. After a second loss, that key would stay used with nothing applied. Now a share has edges without a witness first and witnesses without edges last, and a capture ends a run. This was found by reading. `GroupSharesTest` pins the order.
 `RebuiltGroupsTest` loses disks twice, but passed with the old order too, so nothing shows that the rule for captures is needed.
 
-**Open, and older than groups: two losses can leave a key used whose write is gone.** With the archive stalled throughout, 5 of 200 keyed writes were lost and their repeats were told `AlreadyApplied`. The same five were, when the statements ran one at a time.
+**Older than groups: two losses could leave a key used whose write is gone.** With the archive stalled throughout, 5 of 200 keyed writes were lost and their repeats were told `AlreadyApplied`. The same five were, when the statements ran one at a time.
 The likely cause is that a record which a rebuild makes from a witness lists no partitions, so the next rebuild cannot revoke it. Only keys whose records the first loss took are affected. The list could be gathered from the witnesses,
-but they do not tell whether the transaction changed the catalog, and a wrong list would apply a write twice. It has a `known-issue` test in `RebuiltGroupsTest`.
+but they do not tell whether the transaction changed the catalog, and a wrong list would apply a write twice. It has since been [fixed](a-key-outlived-two-losses.md).
 
 ## Held
 

@@ -1,6 +1,7 @@
 package keystone.model.change;
 
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.io.ByteReader;
@@ -13,17 +14,24 @@ import org.jspecify.annotations.Nullable;
  * (W30). That is a record of its own, so it needs no write to the key's partition.
  *
  * <p>The row has the stamp, and from level 3 these bytes: the format, the number of partitions, the
- * list of those written, and an optional build, as its constraint's id and name.
+ * list of those written, and an optional build, as its constraint's id and name. One that a rebuild
+ * has made may also have the version of its transaction.
  *
  * @param stampMillis it must not be early, or the key is forgotten early
  * @param written the partitions that hold all that the transaction did, in ascending order. There
  *     are none if that is unknown, or if it also changed the catalog
+ * @param earlierVersion that of the transaction if the record was stored later (Q9), or else 0
  */
 public record KeyUse(
-    long stampMillis, int partitionCount, List<Integer> written, @Nullable Build build) {
+    long stampMillis,
+    int partitionCount,
+    List<Integer> written,
+    @Nullable Build build,
+    long earlierVersion) {
   public static final int STAMP = 0;
 
   private static final int DETAILS = 1;
+  private static final int EARLIER_VERSION = 2;
   private static final int FORMAT = 1;
 
   /** A constraint that the transaction has declared, and whose build follows the commit (U8). */
@@ -36,7 +44,7 @@ public record KeyUse(
 
   /** One of which only the time is known. A revocation has such a row too. */
   public static KeyUse at(long stampMillis) {
-    return new KeyUse(stampMillis, 0, List.of(), null);
+    return new KeyUse(stampMillis, 0, List.of(), null, 0);
   }
 
   public static KeyUse of(PropertyMap row) {
@@ -50,7 +58,8 @@ public record KeyUse(
         stampMillis,
         in.readVarInt(),
         in.readList(ByteReader::readVarInt),
-        in.readOptional(from -> new Build(from.readVarInt(), from.readString())));
+        in.readOptional(from -> new Build(from.readVarInt(), from.readString())),
+        row.get(EARLIER_VERSION) instanceof Long version ? version : 0);
   }
 
   public PropertyMap row() {
@@ -68,21 +77,19 @@ public record KeyUse(
           to.writeVarInt(each.id);
           to.writeString(each.name);
         });
-    return row.with(DETAILS, out.toArray());
+    row = row.with(DETAILS, out.toArray());
+    return earlierVersion == 0 ? row : row.with(EARLIER_VERSION, earlierVersion);
   }
 
-  /**
-   * The record that revokes this use of a key's record, or null if nothing can. That of writes is
-   * in the first partition written, so that it comes into being with their rebuild (Q6).
-   */
-  public @Nullable VertexId revocation(VertexId record) {
-    if (build != null) {
-      return build.revocation();
-    }
-    if (written.isEmpty()) {
-      return null;
-    }
-    int partition = written.getFirst();
+  /** The records that together revoke this use of a key's record. None, if nothing can. */
+  public Stream<VertexId> revocations(VertexId record) {
+    return build != null
+        ? Stream.of(build.revocation())
+        : written.stream().map(partition -> revocationIn(partition, record));
+  }
+
+  /** It is in that partition, so that it comes into being with the rebuild that empties it (Q9). */
+  public VertexId revocationIn(int partition, VertexId record) {
     long first = VertexId.of(UsedKeys.LABEL, stampMillis + " " + record.text()).hash();
     for (long key = first; ; key++) {
       VertexId candidate = VertexId.of(UsedKeys.LABEL, key);

@@ -35,6 +35,8 @@ import keystone.wire.history.ChangesReply;
  * calling fiber.
  */
 final class LostPartitions {
+  private static final long NO_SESSION = 0;
+
   private final Store store;
   private final HistoryUploads uploads;
   private final ClusterImage image;
@@ -71,6 +73,15 @@ final class LostPartitions {
             .install(manifest));
   }
 
+  /** Whether an earlier rebuild made this commit. */
+  static boolean isOfRebuild(ChangeFile.Part part) {
+    return part.id().session() == NO_SESSION;
+  }
+
+  int partitionCount() {
+    return image.partitionCount();
+  }
+
   boolean hold(VertexId vertex) {
     return include(partitionOf(vertex));
   }
@@ -100,7 +111,7 @@ final class LostPartitions {
   /** Moves every partition to the next version, with its share of these. */
   void commit(List<Change> changes) {
     version++;
-    TransactionId id = new TransactionId(0, version);
+    TransactionId id = new TransactionId(NO_SESSION, version);
     Map<Integer, List<Change>> shares =
         changes.stream().collect(groupingBy(change -> partitionOf(change.vertex())));
     for (Partition data : lost.values()) {

@@ -43,7 +43,7 @@ import keystone.wire.history.HistoryState;
 import keystone.wire.history.RebuiltCopy;
 
 /**
- * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q8). It runs in
+ * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q9). It runs in
  * an operator's process, and changes nothing that users see until its last step, so it can be run
  * again after any failure. Its methods block the calling fiber, and throw {@link
  * KeystoneException}.
@@ -138,8 +138,9 @@ public final class Rebuild {
     KeyMending keys =
         new KeyMending(
             partitions,
+            point,
             Math.max(loop.epochMillis(), SECONDS.toMillis(now.time().membersSeconds())));
-    keys.restore(now.state().unarchivedKeys(), point.version());
+    keys.restore(now.state().unarchivedKeys());
     Consumer<ChangeFile.Part> follow = mending::follow;
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
@@ -148,7 +149,7 @@ public final class Rebuild {
         file -> blobs.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT),
         (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, follow.andThen(keys::follow)));
     mending.flush();
-    keys.flush();
+    keys.finish();
     Map<Integer, Manifest> manifests = partitions.finish();
     List<Description> checkpoints =
         history.descriptions(

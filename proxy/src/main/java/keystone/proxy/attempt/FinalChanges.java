@@ -64,7 +64,7 @@ public final class FinalChanges {
         attempt.isAt(Level.THIRD) && !attempt.changesCatalog()
             ? UsedKeys.partitionsWritten(changes, partitionCount)
             : List.of();
-    return new KeyUse(services.directory().latestMillis(), partitionCount, written, build);
+    return new KeyUse(services.directory().latestMillis(), partitionCount, written, build, 0);
   }
 
   /** Adds the records of the labels with which these changes delete vertices (K13). */

@@ -167,8 +167,8 @@ public final class IdempotencyKey {
     if (declared != null && build != null && declared.id() == build.id()) {
       return true;
     }
-    VertexId revocation = use.revocation(record);
-    return revocation == null || Records.fetch(graph, revocation) == null;
+    return (build == null && use.written().isEmpty())
+        || use.revocations(record).anyMatch(revocation -> Records.fetch(graph, revocation) == null);
   }
 
   private static boolean exists(VertexId record, Graph graph) {

@@ -1,7 +1,6 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import keystone.sim.cluster.Machine;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.PinnedManifests;
 import keystone.wire.storage.Prepare;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,7 +54,6 @@ final class RebuiltGroupsTest extends RebuildFixture {
 
   /** It needs no group. */
   @Test
-  @Tag("known-issue")
   void aKeyThatOneRebuildHasRemadeIsFreedByTheNext() {
     stallArchive("OFF");
     repeatAll();
@@ -66,7 +63,7 @@ final class RebuiltGroupsTest extends RebuildFixture {
 
     List<Object> added = run(ADDED);
     assertThat(added).doesNotHaveDuplicates();
-    assumeTrue(added.containsAll(oddKeys()), "Known issue: a remade key outlives its write");
+    assertThat(added).containsAll(oddKeys());
   }
 
   private void stallArchive(String feed) {
