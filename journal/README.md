@@ -113,6 +113,7 @@ product as it is now.
 | [labels](labels.md) | Several labels on a vertex |
 | [vertex-ids](vertex-ids.md) | Vertex ids that JavaScript holds exactly |
 | [releasing-keys](releasing-keys.md) | How `IS UNIQUE` stopped freezing a label, and the designs that lost |
+| [plan-rewrites](plan-rewrites.md) | Rewrites that need no statistics |
 | [edge-ids](edge-ids.md) | Finding an edge by its id |
 | [batches-and-tools](batches-and-tools.md) | `CALL { } IN TRANSACTIONS`, and what Neo4j's tools need |
 | [dynamic-labels](dynamic-labels.md) | Labels from a row, by planning the clause for each combination of names |

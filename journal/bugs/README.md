@@ -408,3 +408,6 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A repeat found its own checkpoint](040-a-repeat-found-its-own-checkpoint.md)
 - [A check of released keys](040-released-keys-checked.md)
 - [A check of deferring backups, the commit path, hot data and the deleted relays](040-check-of-the-main-job.md)
+- [Edges by their ids, checked](040-edge-ids-checked.md)
+- [A check of the plan rewrites](040-plan-rewrites-checked.md)
+- [Combined updates, checked](combined-updates-checked.md)
