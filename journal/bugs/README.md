@@ -411,3 +411,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Edges by their ids, checked](040-edge-ids-checked.md)
 - [A check of the plan rewrites](040-plan-rewrites-checked.md)
 - [Combined updates, checked](combined-updates-checked.md)
+- [A key outlived writes that two rebuilds took back](a-key-outlived-two-losses.md)
