@@ -137,6 +137,29 @@ Both seconds over 100 ms came late in their spans, when an index was dropped, wh
 than those of [the earlier runs](reference-cluster.md#faults), and much else had changed, so the cures above cannot claim all of the gain. There was one election with no fault, after the load had ended: the leader
 took 30 ms to answer, in no collection, and we do not know why.
 
+## A paused leader on noisy machines
+
+`NoisyRunTest` began to fail for a paused leader, with 225 and 207 ms in its worst second, and some commits later with 106. We suspected the changes to how Raft sends and applies entries, but the simulator does not run those.
+The older build failed too, with other seeds. New random draws had brought old faults to the test's three, and traces of twenty seeds showed four:
+
+| Fault | Cure | Writes' worst second, ms |
+|---|---|---|
+| An election in a member's first 10 s cancelled the end of its starting timeout. That stayed at 1.2 s for 15 s more, and then only halved | Only an election that lengthens the timeout delays its fall | Seed 6: 193, then 69 |
+| A member stood once in a term. If the log dropped that request, all waited for Raft's timeout | It asks again with each probe | Seed 17: 264, then 106 |
+| A benching whose entry failed was proposed again only after the next check, about 40 ms later | The next complaint proposes it | Seeds 2 and 16, by itself: 106 and 112, then 96 and 85 |
+| Three reviews were 1 ns short of a margin, so a complaint was repeated after 33 ms, not 25 | A review's period is rounded up | The same seeds, without the row above: 90 and 75 |
+
+All but the third row were measured with the first, second and fourth cures together. The second and third faults come from the model of Raft, which drops a request or an entry if the only follower is stalled just then. JRaft would wait for it, so real clusters should gain little from those two.
+
+| Seeds 1 to 20 | Over 100 ms | Their worst seconds |
+|---|---|---|
+| Before the changes to commits and benching | 2 | 227, 160 |
+| After them | 6 | 266, 253, 193, 112, 108, 106 |
+| With the cures | 3 | 253, 108, 106 |
+
+The 253 ms are P10d's: noise had made a follower think itself short of cores, so it gave the leader 2 s, and Raft's timeout came first. We did not trace the other two, and the older build took 97 and 98 ms with those seeds.
+**So the bound of 100 ms holds for most seeds, and not for all.** With a paused storage node, six seeds gave 30 to 67 ms, against 60 to 83 in the older build.
+
 ## What the directory costs
 
 At 1,500 traversals a second on one machine the three members used 1.17 cores. At 11,000 on twelve they used 0.61, or 6% of all servers' CPU. The cost is that of rounds, whose number is paced, and not of queries. By thread:

@@ -92,7 +92,9 @@ public final class ElectionTimeout {
     led = false;
     boolean flapping = loop.nowNanos() - lastLossNanos < FLAPPING_NANOS;
     lastLossNanos = loop.nowNanos();
-    set(flapping ? Math.min(LONGEST_MILLIS, 2 * millis) : millis);
+    if (flapping) {
+      set(Math.min(LONGEST_MILLIS, 2 * millis));
+    }
     tellRaft();
   }
 

@@ -204,6 +204,10 @@ public final class Succession implements RollCall.Listener {
       endWatch();
       return;
     }
+    // The log may drop a request to stand, and the term then stays as it was.
+    if (stoodInTerm == log.term() && isNextInLine(current)) {
+      log.standForElection();
+    }
     long number = rollCall.ask();
     current.health.values().forEach(other -> other.sent(number, loop.nowNanos()));
     loop.schedule(current.marginNanos / PROBES_PER_MARGIN, () -> probe(current, count + 1));
@@ -226,10 +230,7 @@ public final class Succession implements RollCall.Listener {
       accusedTerm = watch.term;
       rollCall.ask();
     }
-    int first = watch.accusers.nextSetBit(leader);
-    if (watch.accusers.cardinality() >= rollCall.quorum()
-        && self == (first < 0 ? watch.accusers.nextSetBit(0) : first)
-        && stoodInTerm != watch.term) {
+    if (isNextInLine(watch) && stoodInTerm != watch.term) {
       stoodInTerm = watch.term;
       takeovers++;
       log.standForElection();
@@ -245,6 +246,13 @@ public final class Succession implements RollCall.Listener {
                       : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer",
           NANOSECONDS.toMillis(watch.marginNanos));
     }
+  }
+
+  /** Whether a quorum accuses the leader, and this member is the first of them after it. */
+  private boolean isNextInLine(Watch watch) {
+    int first = watch.accusers.nextSetBit(leader);
+    return watch.accusers.cardinality() >= rollCall.quorum()
+        && rollCall.self() == (first < 0 ? watch.accusers.nextSetBit(0) : first);
   }
 
   private void endWatch() {

@@ -58,6 +58,20 @@ final class ElectionTimeoutTest {
     assertThat(raftMillis).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
   }
 
+  @Test
+  void anElectionJustAfterAStartDoesNotKeepTheTimeoutLong() {
+    ElectionTimeout started =
+        new ElectionTimeout(simulation.newProcess("new member"), () -> 1, (_, _) -> {});
+    started.leaderFound();
+    simulation.runFor(Duration.ofSeconds(8));
+    started.leaderLost();
+    started.leaderFound();
+    assertThat(started.millis()).isGreaterThan(1_000);
+
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(started.millis()).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+  }
+
   private void failElections(int count) {
     for (int i = 0; i < count; i++) {
       term++;
