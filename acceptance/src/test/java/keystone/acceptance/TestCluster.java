@@ -1,5 +1,6 @@
 package keystone.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import org.neo4j.driver.Session;
  * keep it in a static field marked {@code @AutoClose}.
  */
 public final class TestCluster implements AutoCloseable {
+  private static final int LOG_BYTES_SHOWN = 16 << 10;
   private static final int PORTS_PER_JVM = 250;
   private static final int FIRST_PORT =
       16_000 + PORTS_PER_JVM * (Integer.getInteger("keystone.fork", 0) % 64);
@@ -178,13 +181,30 @@ public final class TestCluster implements AutoCloseable {
     return process;
   }
 
+  /** Fails if any whose name passes has ended. */
   public List<ProcessHandle> processes(Predicate<String> name) {
     return status()
         .path("processes")
         .valueStream()
         .filter(process -> name.test(process.path("name").asText()))
-        .map(process -> ProcessHandle.of(process.path("pid").asLong()).orElseThrow())
+        .map(process ->
+            ProcessHandle.of(process.path("pid").asLong())
+                .orElseThrow(() -> notRunning(process.path("name").asText())))
         .toList();
+  }
+
+  /** Quotes the log, which is deleted with the cluster. */
+  private AssertionError notRunning(String name) {
+    try {
+      byte[] log = Files.readAllBytes(folder().resolve("logs").resolve(name + ".log"));
+      int from = Math.max(0, log.length - LOG_BYTES_SHOWN);
+      return new AssertionError(
+          name
+              + " is not running. Its log ends:\n"
+              + new String(log, from, log.length - from, UTF_8));
+    } catch (IOException e) {
+      return new AssertionError(name + " is not running, and its log cannot be read", e);
+    }
   }
 
   @Override
