@@ -36,7 +36,7 @@ public record KeyRelease(Administration administration, Lifeline statement, Stri
     }
     if (drafted.unique(name) == null) {
       throw new KeystoneException(
-          ErrorCode.CONSTRAINT_DROP_FAILED, "There is no committed key named " + name);
+          ErrorCode.ARGUMENT, "There is no committed key named " + name);
     }
   }
 

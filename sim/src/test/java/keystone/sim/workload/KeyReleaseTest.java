@@ -126,7 +126,7 @@ class KeyReleaseTest {
     run("CREATE (:P)");
     assertThat(run("MATCH (p:P) RETURN count(*), count(p.mail)")).isEqualTo("[21, 20]");
     assertThat(outcome("CREATE (:P {mail: 'm1'})")).startsWith("CONSTRAINT_VIOLATED");
-    assertThat(outcome("CALL keystone.releaseKey('none')")).startsWith("CONSTRAINT_DROP_FAILED");
+    assertThat(outcome("CALL keystone.releaseKey('none')")).startsWith("ARGUMENT");
   }
 
   @Test
