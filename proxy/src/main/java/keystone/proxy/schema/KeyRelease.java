@@ -35,8 +35,7 @@ public record KeyRelease(Administration administration, Lifeline statement, Stri
       }
     }
     if (drafted.unique(name) == null) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT, "There is no committed key named " + name);
+      throw new KeystoneException(ErrorCode.ARGUMENT, "There is no committed key named " + name);
     }
   }
 

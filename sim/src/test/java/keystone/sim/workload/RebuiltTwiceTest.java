@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** After two losses, a key is used exactly if something of its transaction is left (Q9). */
 final class RebuiltTwiceTest extends RebuildFixture {
   private static final int KEYS = 200;
-  private static final String ENDS = "MATCH (a:A {id: %d}), (b:A {id: %d}) ";
 
   @Test
   void twoRebuildsMayEachTakeBackAPart() {
@@ -60,7 +59,7 @@ final class RebuiltTwiceTest extends RebuildFixture {
   }
 
   private static String ends(int key) {
-    return ENDS.formatted(key % 20, 20 + key / 10);
+    return "MATCH (a:A {id: %d}), (b:A {id: %d}) ".formatted(key % 20, 20 + key / 10);
   }
 
   /** The second loss spares one node that has a rebuilt partition. */
