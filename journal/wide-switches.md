@@ -58,3 +58,8 @@ Each figure is the median turn's median second. All but the first and sixth rows
    520 MB a second from the bucket, of which cold reads were 87. The optimizing compiler was still busy 75 s into the load, with a fifth of the samples in both roles.
 
 The relays' code is in [a patch](relays.patch). The simulator's 192 nodes with dear packets stay within their limit without it.
+
+## The same shape again, with no switch on
+
+1. Does the wide shape hold for a whole minute, with [the shorter commit](commit-time.md) and [less benching](crowded-hosts.md)? Neither has run between machines.
+2. What do [packed loops](active-loops.md#on-crowded-hosts) save? They take turns with the earlier rule, in a shuffled order.
