@@ -115,3 +115,5 @@ Profiles of [two proxies among 24](wide-switches.md) showed all three loops at w
 - A sixth of the traversals and a third of the writes took over 50 ms there, nearly all of it waiting. Few connections had eight quick transactions in a row, so most stayed on their
   own loops. Now a wait for the cluster counts only as far as the nodes worked for it.
 - The mean load was wall time, and these loops stalled for 0.2 s in each second. Now the mean is the threads' CPU time. A loop that stays full is still found by wall time.
+
+Together they took 11% off the CPU of 24 proxies, in turns [in one cluster](wide-switches.md#the-same-shape-again-with-no-switch-on). Neither was measured alone.

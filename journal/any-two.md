@@ -24,10 +24,14 @@ machines, traversals hold, writes do not, and waits for the primary and the slow
 | [A billion vertices](half-cause.md) | 2.8 | 4.7 | 32% | 29% |
 | [The wide shape](wide-switches.md), all settings mixed | 1.6 | 2.1 | 32 to 36% | 22 to 33% |
 | The same, in the product's own turns | 1.1 | 1.6 | | |
+| [The wide shape on quieter hosts](wide-switches.md#the-same-shape-again-with-no-switch-on), with a shorter commit and less benching | 1.8 | 2.7 to 2.9 | 50 to 53% | 12 to 17% |
 
-The floors are the lower of each cluster's two. Traversals and writes miss together or hold together, and the waits are under 40%. With the primary's own sync they would be
-39 to 44%, but two of three copies must still sync, so most of that time would stay.
+The floors are the lower of each cluster's two. In the first three rows the waits are under 40%. With the primary's own sync they would be 39 to 44% in the wide shape, but two of
+three copies must still sync, so most of that time would stay.
+
+The last row meets two of the three conditions. Its traversals took 63 ms, which is within 1.3 times only the floor that was measured at the end.
 
 ## The decision
 
-Replication stays as it is. The commit is as large a share, and can be shortened without a new protocol. Ask again if a run on quiet hosts shows writes alone missing the limit.
+Replication stays as it is, since traversals have not held either. **It is now close.** The commit has shrunk, and waiting for copies is the largest part of a slow write. Some of
+that may be the price of benching less, with one node that lost 58% of its time, and trying that is much cheaper. If writes then still miss alone, build it.

@@ -63,3 +63,31 @@ The relays' code is in [a patch](relays.patch). The simulator's 192 nodes with d
 
 1. Does the wide shape hold for a whole minute, with [the shorter commit](commit-time.md) and [less benching](crowded-hosts.md)? Neither has run between machines.
 2. What do [packed loops](active-loops.md#on-crowded-hosts) save? They take turns with the earlier rule, in a shuffled order.
+
+A new cluster ran 7f7679cc with the seed 83347, for 15 minutes and 81 core-hours. **Its hosts were quieter, so the latencies do not show the code's gain.** They withheld 8 to 10% of
+the storage machines' time, and 58% on the worst. The floor's p99 was 36 ms before loading, and 55 at the end. No request was refused, and no answer was wrong in 5.0 million.
+
+| Run at 19,200 a second | Traversals' p50, p99, ms | Writes' p99 | CPU a traversal: nodes, proxies, µs | Index builds: mean, longest, s |
+|---|---|---|---|---|
+| The first minute | 16, 63 | 97 | 1,100, 550 | 17, 27 |
+| The second | 17, 64 | 106 | 1,050, 550 | 21, 26 |
+| 96 s in turns | 21, 89 | 113 | | 24, 30 |
+
+1. **No.** Traversals took 1.8 times the first floor and 1.2 times the last, and writes 2.7 to 2.9 and 1.8 to 1.9. Every run also failed the rule that an index is built each 20 s.
+
+   | Slow traversals | % of their time | Slow writes | % |
+   |---|---|---|---|
+   | Trips | 40 to 46 | The slower backup | 35 to 37 |
+   | Reads from the bucket | 22 to 24 | The trip to the primary | 15 to 16 |
+   | The proxy's stalls | 10 to 12 | The commit | 12 to 17 |
+   | Hedges | 6 to 7 | The primary's sync | 11 to 12 |
+
+   The log had 30 lines about benching, against 363. The leader was replaced once while the graph was loaded, and once under load, for taking 73 ms.
+2. The proxies took 10.4 cores with packed loops (9.9 to 11.1 in eight turns), and 11.7 without (11.3 to 13.7). That is 11% less. The p99s were 88 and 92 ms, which is no difference.
+
+**Index builds took twice as long as in the first cluster,** where they had taken 10 to 12 s on worse hosts. That may be a regression, and it was not traced. On four nodes they have not slowed. There are two suspects:
+
+- A build ends with its slowest primary. The node that lost 58% of its time used to be benched often, and now leads for longer. That would also explain the slower backup's share.
+- [The disk cache](warmth-by-reads.md) now admits by heat, and standbys fill their spare room. The nodes took 600 to 630 MB a second from the bucket, against 480 to 520.
+
+The cold stream is in the proxies' figures for slow traversals, and is a larger part of them now that fewer are slow. So the bucket's share does not show that warm traversals miss more.
