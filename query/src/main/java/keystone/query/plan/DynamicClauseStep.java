@@ -24,6 +24,7 @@ import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
+import keystone.query.execution.NameLookup;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Profile;
 import keystone.query.execution.Replanned;
@@ -146,10 +147,10 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
       return;
     }
     Catalog catalog = execution.catalog();
+    // No answer rests on these absences: they only decide which names are made early.
+    NameLookup known = new NameLookup(catalog, () -> {});
     Predicate<String> isNew =
-        name ->
-            catalog.labels().token(name) == Catalog.UNKNOWN
-                && catalog.types().token(name) == Catalog.UNKNOWN;
+        name -> known.label(name) == Catalog.UNKNOWN && known.type(name) == Catalog.UNKNOWN;
     NewNames all = new NewNames(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (List<List<String>> names : groups) {
       if (names.stream().anyMatch(list -> list.size() != 1)) {
