@@ -104,9 +104,14 @@ public record Write(
     /** Reads a row that it does not write (W41). */
     FEE(
         BOTH
-            + "WITH a, b, [a.balance, b.balance] AS saw SET a.balance = a.balance - $amount CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
+            + "WITH a, b, [a.balance, b.balance] AS saw SET a.balance = a.balance - $amount CREATE (a)-[:RUSHED {op: $op, touches: 0}]->(b)"
             + RECORDED
             + " RETURN saw"),
+    /** A transfer, whose edge only the questions about all types read. */
+    CREDIT(
+        BOTH
+            + "SET a.balance = a.balance - $amount, b.balance = b.balance + $amount CREATE (a)-[:RUSHED {op: $op, touches: 0}]->(b)"
+            + RECORDED),
     // These are changes of the catalog, and no transactions.
     EXPIRE_TIPS("CALL keystone.expireBefore('TIPPED', 'op', $op - " + KEPT_OPERATIONS + ")"),
     EXPIRE_LINKS(
@@ -164,7 +169,7 @@ public record Write(
     return switch (random.nextInt(5)) {
       case 0 -> new Write(Kind.FEE, number, 0, other, "", amount, null);
       case 1, 2 -> new Write(Kind.DEBIT, number, 0, other, "", amount, null);
-      default -> new Write(Kind.TRANSFER, number, other, 0, "", amount, null);
+      default -> new Write(Kind.CREDIT, number, other, 0, "", amount, null);
     };
   }
 
@@ -208,7 +213,12 @@ public record Write(
       }
       case FEE -> {
         credit(graph, a, -amount);
-        graph.add(new Edge("PAID", a, b, number, 0));
+        graph.add(new Edge("RUSHED", a, b, number, 0));
+      }
+      case CREDIT -> {
+        credit(graph, a, -amount);
+        credit(graph, b, amount);
+        graph.add(new Edge("RUSHED", a, b, number, 0));
       }
       case PAY, LOOK_AND_PAY, COUNT_AND_PAY -> graph.add(new Edge("PAID", a, b, number, 0));
       case MARK -> graph.accounts.put(a, new Account(graph.account(a).balance(), number));
