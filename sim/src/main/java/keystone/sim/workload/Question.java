@@ -110,7 +110,7 @@ public enum Question {
               payments(graph, 2L).stream()
                   .map(e -> List.of(e.operation(), e.to(), graph.account((Long) e.to()).balance()));
           case PAYERS ->
-              graph.edges(edge -> edge.to().equals(3L)).stream()
+              graph.edges(edge -> edge.type().equals("PAID") && edge.to().equals(3L)).stream()
                   .map(e ->
                       List.of(
                           e.operation(),
