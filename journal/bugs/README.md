@@ -413,3 +413,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Combined updates, checked](combined-updates-checked.md)
 - [A key outlived writes that two rebuilds took back](a-key-outlived-two-losses.md)
 - [A server was gone after an old cluster was finalized](040-a-server-was-gone-after-finalize.md)
+- [Rushes made the simulator's closing read outgrow its limit](040-rushes-outgrew-the-closing-read.md)
