@@ -40,6 +40,7 @@ product as it is now.
 | [parallel-merges](parallel-merges.md) | A design, not built, for loaders that `MERGE` the same keys |
 | [pauses](pauses.md) | What survives a young collection, and what it waits for |
 | [warmth-by-reads](warmth-by-reads.md) | Failovers without a recent window, and what the disk cache admits |
+| [main-job-against-0.3.1](main-job-against-0.3.1.md) | Three comparisons that show no gain in CPU, and what is left to try |
 | [long-turns](long-turns.md) | Passes over a whole log that stalled a node, and what the waits for batches cost |
 | [write-cost](write-cost.md) | What a write costs the storage nodes |
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |

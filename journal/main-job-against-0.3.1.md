@@ -1,0 +1,30 @@
+# The main job against release 0.3.1
+
+The question was whether [deferring backups](cheaper-writes.md), [the shorter commit](commit-time.md), [fewer collections](pauses.md) and [packed loops](active-loops.md) add up to a gain.
+**No gain in CPU or in the peak was shown, and a loss at 17,000 a second is not ruled out.**
+
+One build of the benchmark drove both servers in turns, old first, on a fresh 32-core EPYC virtual machine. The shapes are [the manual's](../docs/performance.md#the-main-job), with 25 s of warm-up and 60 s
+measured. Each cell has its three runs in order. No answer was wrong.
+
+| Shape, rate, seed | Servers | Held | Traversals' p99, ms | Writes' p99 | CPU, µs | Seconds that the host withheld in a run |
+|---|---|---|---|---|---|---|
+| Small, 14,000, 33871 | df25f7de | 1 | 25, 36, 651 | 36, 52, 668 | 377, 396, 444 | 2, 1, 24 |
+| | d0d5a4b8 | 2 | 35, 25, 4,719 | 50, 38, 4,719 | 392, 388, 499 | 1, 1, 118 |
+| Small, 17,000, 61207 | df25f7de | 0 | 60, 467, 46 | 72, 479, 59 | 383, 422, 356 | 7, 15, 2 |
+| | 7f7679cc | 0 | 557, 274, a miss | 569, 287, a miss | 414, 413, 737 | 20, 13, 459 |
+| Light, 4,800, 74419 | df25f7de | 2 | 21, 106, 21 | 28, 111, 29 | 1,459, 1,649, 1,545 | 13, 49, 12 |
+| | 7f7679cc | 3 | 21, 22, 21 | 27, 29, 28 | 1,371, 1,511, 1,516 | 81, 87, 10 |
+
+The miss served 6,909 a second, and 984,438 of its requests found no free connection.
+
+- In the small shape, latency follows the withheld time in both builds. The new servers met more of it at 17,000, so that comparison must be repeated.
+- `churn` builds indexes without a break. The new servers finish about 60% more of them, in 5 s each against 8, and that work is in their CPU.
+- At light load the proxy took 1.09 to 1.17 cores against 1.23 to 1.48, and the directory 0.53 to 0.62 against 0.67 to 0.71. The nodes, which are 70% of the cost, did not move.
+
+## What is left for twice the rate
+
+The ideas that were expected to give most have now been tried. [Shared runs of reads](batches.md) gave 3% of the cluster's CPU, and cheaper writes 2 to 3%. Grouped messages are bounded by 1%. No method of the proxy
+takes over 2%. Not yet tried or repeated: the compiler's default inlining, which gave 6% of the loops and slowed starts; fewer requests that only confirm uploads, which are 40% of the bucket's; and the cause of the bad
+seconds, which end the peak while cores are idle.
+
+`bench fraud --system postgres --standbys 2` works, but has not been measured.
