@@ -26,7 +26,6 @@ import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.SegmentWriter;
-import keystone.wire.directory.AdminCommand;
 import keystone.wire.storage.HotDataRequest;
 import keystone.wire.storage.ReadReply;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +89,7 @@ final class HotDataTest {
         .setTap((_, _, sent) ->
             !(sent instanceof HotDataRequest) || cluster.simulation.nowNanos() > lostUntilNanos);
     Machine first = cluster.primaryOf(0);
-    Machine spare = moveThePrimary();
+    Machine spare = cluster.movePrimaryToASpare(0);
 
     cluster.runFor(2_800);
     assertThat(cluster.primaryOf(0)).isSameAs(first);
@@ -102,21 +101,11 @@ final class HotDataTest {
   @Test
   void butNotForAPrimaryThatNeverTells() {
     cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof HotDataRequest));
-    Machine spare = moveThePrimary();
+    Machine spare = cluster.movePrimaryToASpare(0);
 
     cluster.runFor(7_500);
 
     assertThat(cluster.primaryOf(0)).isSameAs(spare);
-  }
-
-  private Machine moveThePrimary() {
-    Machine spare =
-        cluster.machines.stream()
-            .filter(machine -> machine.node.replicas().get(0).copy() == null)
-            .findFirst()
-            .orElseThrow();
-    cluster.admin(new AdminCommand.Move(0, cluster.primaryOf(0).name, spare.name));
-    return spare;
   }
 
   /** Each vertex has as many edges as its key's last digit, plus one. */

@@ -24,7 +24,6 @@ import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.SegmentWriter;
-import keystone.wire.directory.AdminCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,7 +53,7 @@ final class LargeMoveTest {
   void aMoveDoesNotWaitForOldEdgesWhichFollowIt(int millisSinceLoad) {
     SegmentRef old = load(Age.OLD);
     cluster.runFor(millisSinceLoad);
-    Machine spare = moveThePrimary();
+    Machine spare = cluster.movePrimaryToASpare(0);
 
     cluster.runFor(10_000);
     assertThat(cluster.primaryOf(0)).isSameAs(spare);
@@ -69,7 +68,7 @@ final class LargeMoveTest {
   void aMoveWaitsForEdgesThatAnyQueryMayNeed() {
     load(Age.ANY);
     cluster.runFor(FILL_MILLIS);
-    Machine spare = moveThePrimary();
+    Machine spare = cluster.movePrimaryToASpare(0);
 
     cluster.runFor(20_000);
 
@@ -79,7 +78,7 @@ final class LargeMoveTest {
   @Test
   void butNotForMoreOfThemThanThePrimaryHas() {
     load(Age.ANY);
-    Machine spare = moveThePrimary();
+    Machine spare = cluster.movePrimaryToASpare(0);
 
     cluster.runFor(10_000);
 
@@ -100,16 +99,6 @@ final class LargeMoveTest {
     cluster.runFor(10_000);
 
     assertThat(cluster.primaryOf(0)).isSameAs(first);
-  }
-
-  private Machine moveThePrimary() {
-    Machine spare =
-        cluster.machines.stream()
-            .filter(machine -> machine.node.replicas().get(0).copy() == null)
-            .findFirst()
-            .orElseThrow();
-    cluster.admin(new AdminCommand.Move(0, cluster.primaryOf(0).name, spare.name));
-    return spare;
   }
 
   private SegmentRef load(Age age) {

@@ -225,6 +225,19 @@ final class SimCluster {
     return machineOf(image().placement(partition).primary());
   }
 
+  /**
+   * Starts to move a partition from its primary to a node without a copy, and returns that node.
+   */
+  Machine movePrimaryToASpare(int partition) {
+    Machine spare =
+        machines.stream()
+            .filter(machine -> machine.node.replicas().get(partition).copy() == null)
+            .findFirst()
+            .orElseThrow();
+    admin(new AdminCommand.Move(partition, primaryOf(partition).name, spare.name));
+    return spare;
+  }
+
   Machine backupOf(int partition, int which) {
     return machineOf(image().placement(partition).inSync().get(1 + which));
   }
