@@ -34,3 +34,13 @@ went on walking all who wait for upload barriers. Under load, 21% went on findin
 last walks are gone. The second still took 12% while nodes restarted. **The elections went on, and no gain in latency was shown.**
 
 Do not profile a member with Flight Recorder: JRaft takes its signal, and dumps metrics instead. One such run is left out above (594, 1,172 ms).
+
+## The same test with today's code
+
+[Half of it](half-cause.md) no longer collapses. The whole has twice the peers for every process, twice the heartbeats and commits for the leader, and the
+hub of 50 million edges. It has not been run since, and no smaller cluster has these. The storage machines now have 4 cores, and there are 48 proxies.
+
+1. Does 38,400 a second hold for five minutes, with no election and no refusal? If not, which stage and which role give out?
+2. What changes when 2% of the partitions move and an index is built, and when four nodes come back with empty caches?
+3. What do clients see when a machine is lost, and then another zone? Does the audit pass afterwards?
+4. Where does each role's CPU go, and the bucket's bandwidth?
