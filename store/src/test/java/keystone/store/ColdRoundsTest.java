@@ -20,7 +20,9 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.store.read.PartitionReader;
+import keystone.store.read.ReadLimits;
 import keystone.store.read.ReadTask;
+import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.VertexKey;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
@@ -86,6 +88,28 @@ final class ColdRoundsTest {
     others.forEach(task -> assertThat(reader.read(task)).isNull());
 
     assertThat(count(test.read(hop, everyBlock))).isEqualTo(VERTICES);
+  }
+
+  @Test
+  void aHopOverShortAndLongListsAsksForEachLevelOnce() {
+    TestStore tiny =
+        new TestStore(
+            new StoreSettings(1, new SegmentLimits(128, 4, 6, 256, 2), ReadLimits.DEFAULT));
+    List<VertexId> starts = all.subList(0, 40);
+    tiny.importSegment(writer -> {
+      long id = 0;
+      for (int i = 0; i < starts.size(); i++) {
+        writer.vertex(0, starts.get(i).key(), null);
+        for (int edge = 0; edge < (i % 2 == 0 ? 2 : 20); edge++) {
+          writer.edge(Direction.OUT, 0, 0, edge, null, id++);
+        }
+      }
+    });
+    tiny.restart();
+
+    ReadSpec hop = Reads.expand(Reads.IDS, Limit.NONE);
+    assertThat(count(tiny.read(hop, Reads.of(starts.toArray(VertexId[]::new))))).isEqualTo(440);
+    assertThat(tiny.fetchRounds).isLessThanOrEqualTo(4);
   }
 
   @ParameterizedTest

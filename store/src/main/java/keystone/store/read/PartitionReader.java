@@ -46,9 +46,6 @@ public final class PartitionReader {
 
   private static final int READS_PER_HEAT_SAMPLE = 16;
 
-  /** Fetched bytes are dropped with the reply, so a read that has some is let use more of them. */
-  private static final int COLD_BUDGET_FACTOR = 8;
-
   private final Tiers tiers;
   private final ValueCache values;
   private final Shapes shapes;
@@ -144,7 +141,7 @@ public final class PartitionReader {
         Math.clamp(
             limits.replyBytes() / Math.max(1, RowEmitter.fixedBytes(request.spec().projection())),
             1,
-            task.attempts == 0 ? limits.rows() : limits.rows() * COLD_BUDGET_FACTOR);
+            task.attempts == 0 ? limits.rows() : limits.rows() * ReadLimits.COLD_FACTOR);
     if (task.partial != null) {
       return task.partial.context().resumed(selection, rowBudget, task.attempts);
     }

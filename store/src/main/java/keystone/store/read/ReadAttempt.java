@@ -28,6 +28,9 @@ final class ReadAttempt {
 
   private static final int SHORT_FETCH_BYTES = 256 << 10;
 
+  /** A cold long list takes a round each for footers, its record, its directory and its chunks. */
+  private static final int HELD_ROUNDS = 4;
+
   /** Every row has a cell for each, and rows are appended hundreds at a time. */
   private static final int MAX_PROPERTIES = 4096;
 
@@ -46,6 +49,7 @@ final class ReadAttempt {
   private final Function<Throwable, Reason> reasons;
   private final boolean sampled;
   private final int enoughRows;
+  private final long enoughExamined;
   private final List<Refusal> refused = new ArrayList<>();
   private final IntList missed = new IntArrayList();
   private boolean progressed;
@@ -77,6 +81,9 @@ final class ReadAttempt {
     // Later partitions of a stable scan have only rows that come after these.
     long stableRows = limit.isBounded() ? firstRows : grown(firstRows);
     enoughRows = isStableScan ? Math.clamp(stableRows, 1, context.rowBudget) : context.rowBudget;
+    boolean isAlone = !task.besideTeams && !task.besideWrites;
+    int factor = context.attempt > 0 && isAlone ? ReadLimits.COLD_FACTOR : 1;
+    enoughExamined = Math.min(context.limits.examinedRows(), Long.MAX_VALUE / factor) * factor;
     context.firstStepRows = isStableScan ? grown(firstRows) : context.rowBudget;
     if (isScan && limit.enoughRows() < Long.MAX_VALUE) {
       context.openingRows = grown(firstRows);
@@ -205,7 +212,7 @@ final class ReadAttempt {
         return failure;
       }
       if (fetches.wantedCount() > wantedBefore) {
-        if (wantedBefore == 0 && progressed && context.attempt > 1) {
+        if (wantedBefore == 0 && progressed && context.attempt > 1 && holdsEnough()) {
           // Hand over what has been read, rather than hold more and more fetched bytes.
           rows.truncate(groupsBefore);
           fetches.truncateWanted(0);
@@ -223,11 +230,17 @@ final class ReadAttempt {
     return null;
   }
 
+  /** The next reply must fetch again whatever this one fetched for targets that it leaves. */
+  private boolean holdsEnough() {
+    long roundBytes = context.limits.fetchBytes();
+    return fetches.heldBytes() / HELD_ROUNDS >= roundBytes || !fetches.hasRoomFor(roundBytes);
+  }
+
   private boolean isFull() {
     int size = projection.countOnly() ? rows.groupCount() : rows.size();
     return size >= enoughRows
         || rows.size() >= CountReader.MOST_ROWS
-        || context.examinedRows >= context.limits.examinedRows()
+        || context.examinedRows >= enoughExamined
         || context.isOutOfBytes()
         || shortcut.isWaiting()
         || (task.isTimeUp != null && hasHadItsTurn(task.isTimeUp));

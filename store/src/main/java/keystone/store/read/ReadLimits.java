@@ -13,6 +13,9 @@ public record ReadLimits(
     int rows, long examinedRows, long fetchBytes, long replyBytes, long coldLookups) {
   public static final ReadLimits DEFAULT = new ReadLimits(16_384, 1 << 21, 8 << 20);
 
+  /** Fetched bytes are dropped with the reply, so a read that has some is let use more of them. */
+  static final int COLD_FACTOR = 8;
+
   private static final int SHARED_REPLY_DIVISOR = 8;
 
   /** For a thread that other teams wait for. A step cannot be cut short, so it must be small. */

@@ -30,6 +30,10 @@ final class FetchBudget {
     return true;
   }
 
+  long freeBytes() {
+    return limitBytes - reservedBytes.get();
+  }
+
   void release(long bytes) {
     reservedBytes.addAndGet(-bytes);
   }

@@ -203,6 +203,11 @@ public final class Fetches {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Whether {@link #loadIfRoom} would now take a round of that size, even beside other reads. */
+  public boolean hasRoomFor(long roundBytes) {
+    return roundBytes <= tiers.fetchBudget().freeBytes() + keptRoomBytes - heldBytes;
+  }
+
   public void releaseRoom() {
     if (keptRoomBytes > 0) {
       tiers.fetchBudget().release(keptRoomBytes);
