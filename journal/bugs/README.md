@@ -412,5 +412,6 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A check of the plan rewrites](040-plan-rewrites-checked.md)
 - [Combined updates, checked](combined-updates-checked.md)
 - [A key outlived writes that two rebuilds took back](a-key-outlived-two-losses.md)
+- [Keys through any number of losses, and an epoch that arrived after a rebuild](keys-through-any-number-of-losses.md)
 - [A server was gone after an old cluster was finalized](040-a-server-was-gone-after-finalize.md)
 - [Rushes made the simulator's closing read outgrow its limit](040-rushes-outgrew-the-closing-read.md)

@@ -29,8 +29,5 @@ A wrong list would apply a write twice, so these have care:
 **Tests.** `RebuiltGroupsTest` has the case that was found, and `RebuiltTwiceTest` the others. On the old code, 4 of 200 keys stayed used after writes to two vertices, 1 after edges, and a third loss freed 1 whose edge stayed.
 The broken rules are Q9a to Q9e, and each is caught. Nothing ran on real processes.
 
-**What remains.** Each was only reasoned about.
-
-- From the third loss before the archive catches up, a key may stay used though its writes are gone, if it wrote an edge that was mended or its record was remade beside such edges.
-- So may the key of a transaction, if the replay ends below level 3.
-- A proxy that has not yet heard of level 3 logs no key with its change of the catalog. If the archive stops between the upgrade's end and that commit, two losses could free its key.
+**What remained.** By reading, a key could stay used from the third loss on, or be freed if its command raced the end of an upgrade. [Both were then reproduced](keys-through-any-number-of-losses.md),
+and that fix replaces the blanket witnesses, the look at the directory's keys and the remade record's version that are described here.

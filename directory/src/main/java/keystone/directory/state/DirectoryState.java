@@ -363,6 +363,9 @@ public final class DirectoryState {
     if (has(Level.SECOND)) {
       history.dropUnfinishedBetween(rebuilt.archived(), version);
     }
+    if (has(Level.THIRD)) {
+      history.endRebuild(version);
+    }
   }
 
   private void found(Command.Found found) {

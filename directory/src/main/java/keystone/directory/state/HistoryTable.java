@@ -28,6 +28,7 @@ public final class HistoryTable {
   private HistoryState state = HistoryState.NONE;
   private boolean archiving;
   private long erasedAt;
+  private long rebuiltAt;
   private @Nullable ClusterSettings settings;
 
   public HistoryState state() {
@@ -51,6 +52,11 @@ public final class HistoryTable {
   /** Comes before the command is applied. */
   void beginErasure(long version) {
     erasedAt = version;
+  }
+
+  /** Comes before the command is applied. */
+  void endRebuild(long version) {
+    rebuiltAt = version;
   }
 
   /** They would pair the rebuilt rows with the constraints of before (Q5). */
@@ -101,7 +107,7 @@ public final class HistoryTable {
       case HistoryCommand.Drop(long at, String name) -> drop(at, name);
       case HistoryCommand.Forget forget -> forget(forget, version);
       case HistoryCommand.Advance(long after, long through, String header) -> {
-        if (after == archive.frontier()) {
+        if (after == archive.frontier() && !state.isTakenBack(through)) {
           archive = new HistoryState.Archive(archive.swept(), archive.start(), through, header);
         }
       }
@@ -227,7 +233,8 @@ public final class HistoryTable {
             inheritance,
             erasedAt,
             settings,
-            List.copyOf(unarchivedKeys));
+            List.copyOf(unarchivedKeys),
+            rebuiltAt);
   }
 
   void read(ByteReader in) {
@@ -237,6 +244,7 @@ public final class HistoryTable {
     archive = saved.archive();
     inheritance = saved.inheritance();
     erasedAt = saved.erasedAt();
+    rebuiltAt = saved.rebuiltAt();
     settings = saved.settings();
     unarchivedKeys.addAll(saved.unarchivedKeys());
     for (int left = in.readCount(); left > 0; left--) {

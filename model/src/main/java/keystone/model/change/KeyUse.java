@@ -14,24 +14,17 @@ import org.jspecify.annotations.Nullable;
  * (W30). That is a record of its own, so it needs no write to the key's partition.
  *
  * <p>The row has the stamp, and from level 3 these bytes: the format, the number of partitions, the
- * list of those written, and an optional build, as its constraint's id and name. One that a rebuild
- * has made may also have the version of its transaction.
+ * list of those written, and an optional build, as its constraint's id and name.
  *
  * @param stampMillis it must not be early, or the key is forgotten early
  * @param written the partitions that hold all that the transaction did, in ascending order. There
  *     are none if that is unknown, or if it also changed the catalog
- * @param earlierVersion that of the transaction if the record was stored later (Q9), or else 0
  */
 public record KeyUse(
-    long stampMillis,
-    int partitionCount,
-    List<Integer> written,
-    @Nullable Build build,
-    long earlierVersion) {
+    long stampMillis, int partitionCount, List<Integer> written, @Nullable Build build) {
   public static final int STAMP = 0;
 
   private static final int DETAILS = 1;
-  private static final int EARLIER_VERSION = 2;
   private static final int FORMAT = 1;
 
   /** A constraint that the transaction has declared, and whose build follows the commit (U8). */
@@ -44,7 +37,7 @@ public record KeyUse(
 
   /** One of which only the time is known. A revocation has such a row too. */
   public static KeyUse at(long stampMillis) {
-    return new KeyUse(stampMillis, 0, List.of(), null, 0);
+    return new KeyUse(stampMillis, 0, List.of(), null);
   }
 
   public static KeyUse of(PropertyMap row) {
@@ -58,8 +51,7 @@ public record KeyUse(
         stampMillis,
         in.readVarInt(),
         in.readList(ByteReader::readVarInt),
-        in.readOptional(from -> new Build(from.readVarInt(), from.readString())),
-        row.get(EARLIER_VERSION) instanceof Long version ? version : 0);
+        in.readOptional(from -> new Build(from.readVarInt(), from.readString())));
   }
 
   public PropertyMap row() {
@@ -77,8 +69,7 @@ public record KeyUse(
           to.writeVarInt(each.id);
           to.writeString(each.name);
         });
-    row = row.with(DETAILS, out.toArray());
-    return earlierVersion == 0 ? row : row.with(EARLIER_VERSION, earlierVersion);
+    return row.with(DETAILS, out.toArray());
   }
 
   /** The records that together revoke this use of a key's record. None, if nothing can. */

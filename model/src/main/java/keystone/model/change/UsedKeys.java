@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
  * (Q6).
  *
  * <p>A witness holds the pair of the record and a vertex that the transaction writes. So it stores
- * nothing, and conflicts only with what the transaction conflicts with anyway.
+ * nothing, and conflicts only with what the transaction conflicts with anyway. In place of a type,
+ * it tells whether the key is <em>revocable</em>: whether its record lists the partitions written.
  */
 public final class UsedKeys {
   public static final int LABEL = Catalog.FIRST_INTERNAL_LABEL;
 
   /** That of the list of staged deletes (I3). */
   public static final int DELETE_LIST = Catalog.FIRST_INTERNAL_LABEL + 1;
+
+  /** It is 0 below level 3. */
+  private static final int REVOCABLE = 1;
 
   private UsedKeys() {}
 
@@ -35,7 +39,8 @@ public final class UsedKeys {
   }
 
   /** If there are several shares, puts a witness first in each that changes what users see. */
-  public static void addWitnesses(VertexId record, Collection<List<Change>> shares) {
+  public static void addWitnesses(
+      VertexId record, boolean revocable, Collection<List<Change>> shares) {
     if (shares.size() == 1) {
       return;
     }
@@ -43,7 +48,7 @@ public final class UsedKeys {
       share.stream()
           .filter(UsedKeys::isVisible)
           .findFirst()
-          .ifPresent(write -> share.addFirst(witness(write.vertex(), record)));
+          .ifPresent(write -> share.addFirst(witness(write.vertex(), record, revocable)));
     }
   }
 
@@ -51,8 +56,12 @@ public final class UsedKeys {
     return change instanceof Change.PutVertex && change.vertex().label() == LABEL;
   }
 
-  public static Change witness(VertexId written, VertexId record) {
-    return new Change.HoldPair(written, 0, record, false);
+  public static Change witness(VertexId written, VertexId record, boolean revocable) {
+    return new Change.HoldPair(written, revocable ? REVOCABLE : 0, record, false);
+  }
+
+  public static boolean isRevocable(Change witness) {
+    return witness instanceof Change.HoldPair pair && pair.type() == REVOCABLE;
   }
 
   /** The record that a change is a witness of, if it is one. */

@@ -85,8 +85,8 @@ final class Epochs {
     lastLinks = epoch.links();
     Stream<String> needed = unconfirmed(files, turn).map(ChangeFileRef::name);
     turn.confirm(Stream.concat(needed, Stream.of(header)).toList());
-    turn.log(new HistoryCommand.Advance(after, now.version(), header));
-    leastFrontier = after + 1;
+    HistoryCommand advance = new HistoryCommand.Advance(after, now.version(), header);
+    leastFrontier = Fiber.await(turn.directory().apply(advance)).state().archive().frontier();
     leadMillis = Math.max(0, askedAtMillis - now.timeMillis());
   }
 

@@ -1,24 +1,18 @@
 package keystone.node.history;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.change.KeyUse;
 import keystone.model.change.UsedKeys;
-import keystone.model.io.Level;
-import keystone.store.history.RestorePoint;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.HistoryState;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +26,8 @@ final class KeyMending {
   private static final int CHANGES_A_FLUSH = 10_000;
 
   private final LostPartitions lost;
-  private final RestorePoint point;
   private final long nowMillis;
-  private final Set<Change> unflushed = new LinkedHashSet<>();
-  private final Set<VertexId> ofCommands = new HashSet<>();
+  private final List<Change> unflushed = new ArrayList<>();
 
   /** By their records, the transactions that have a witness. */
   private final Map<VertexId, Remains> remains = new LinkedHashMap<>();
@@ -43,143 +35,116 @@ final class KeyMending {
   /** The kept records that list a lost partition. */
   private final Map<VertexId, KeyUse> harmed = new LinkedHashMap<>();
 
-  /** For each kept partition, a far end in each lost one of the halves that rebuilds gave it. */
-  private final Map<Integer, Map<Integer, VertexId>> mendedEnds = new HashMap<>();
-
   private @Nullable Share share;
   private boolean wasWitness;
 
-  /** The last that had a witness. */
-  private record Share(TransactionId id, Set<VertexId> records) {}
+  /** A partition's share of a commit, and the transactions of its latest witnesses. */
+  private record Share(int partition, TransactionId id, List<Remains> owners) {}
 
   /** What is left of a transaction. */
   private static final class Remains {
+    final VertexId record;
+
     /** Those that have a witness of it, or are given one. */
     final BitSet partitions = new BitSet();
 
-    /** Those that have theirs from an earlier rebuild. */
-    final BitSet mended = new BitSet();
+    /** The pairs of a lost and a kept partition between which it has a mended half. */
+    final Set<List<Integer>> mended = new HashSet<>();
 
-    /** Of its commit, or 0 if only rebuilds' witnesses are left. */
-    long version;
+    boolean revocable = true;
+
+    Remains(VertexId record) {
+      this.record = record;
+    }
   }
 
-  KeyMending(LostPartitions lost, RestorePoint point, long nowMillis) {
+  KeyMending(LostPartitions lost, long nowMillis) {
     this.lost = lost;
-    this.point = point;
     this.nowMillis = nowMillis;
   }
 
   /** Stores what the directory has kept since the point. It comes before any commit. */
-  void restore(List<HistoryState.KeptKey> kept) {
+  void restore(List<HistoryState.KeptKey> kept, long point) {
     Map<VertexId, Change> latest = new LinkedHashMap<>();
     for (HistoryState.KeptKey each : kept) {
       VertexId record = each.key().record();
-      if (each.version() > point.version() && lost.hold(record)) {
+      if (each.version() > point && lost.hold(record)) {
         latest.put(record, new Change.PutVertex(record, each.key().row()));
       }
     }
-    ofCommands.addAll(latest.keySet());
     unflushed.addAll(latest.values());
     flush();
   }
 
   /** Takes each of the other partitions' commits in order. */
   void follow(ChangeFile.Part part) {
+    if (share == null || share.partition != part.partition() || !share.id.equals(part.id())) {
+      share = new Share(part.partition(), part.id(), new ArrayList<>());
+    }
+    List<Remains> owners = share.owners;
     for (Change change : part.changes()) {
       VertexId record = UsedKeys.witnessedBy(change);
-      boolean followsWitness = wasWitness;
+      // In a group's share, each statement's witnesses come before its edges (W40).
+      if (change instanceof Change.Capture || (record != null && !wasWitness)) {
+        owners.clear();
+      }
       wasWitness = record != null;
       if (record != null) {
-        // In a group's share, each statement's witnesses come before its edges (W40).
-        if (share == null || !share.id.equals(part.id()) || !followsWitness) {
-          share = new Share(part.id(), new LinkedHashSet<>());
-        }
-        share.records.add(record);
-        noteWitness(record, part);
-      } else if (change instanceof Change.Capture) {
-        share = null;
+        Remains left = remains.computeIfAbsent(record, Remains::new);
+        left.partitions.set(part.partition());
+        left.revocable &= UsedKeys.isRevocable(change);
+        owners.add(left);
       } else if (change instanceof Change.PutVertex put && UsedKeys.storesRecord(put)) {
         KeyUse use = KeyUse.of(put.properties());
         if (use.written().stream().anyMatch(lost::include)) {
           harmed.put(put.vertex(), use);
         }
-      } else if (change instanceof Change.EdgeChange half && lost.hold(half.far())) {
-        if (LostPartitions.isOfRebuild(part)) {
-          mendedEnds
-              .computeIfAbsent(part.partition(), _ -> new TreeMap<>())
-              .putIfAbsent(lost.partitionOf(half.far()), half.far());
-        } else if (share != null && share.id.equals(part.id())) {
-          share.records.forEach(each -> witnessAt(half.far(), each));
-        }
+      } else if (change instanceof Change.EdgeChange half) {
+        owners.forEach(owner -> witnessAt(half.far(), half.vertex(), owner));
+      } else if (change instanceof Change.HoldPair ends && LostPartitions.isOfRebuild(part)) {
+        owners.forEach(owner -> witnessAt(ends.far(), ends.vertex(), owner));
       }
     }
   }
 
   /** Call it after the last commit. */
   void finish() {
-    remains.forEach((record, left) -> {
-      // A rebuild's halves do not tell their transactions, so any of them may be this one's.
-      left.mended.stream()
-          .forEach(partition ->
-              mendedEnds
-                  .getOrDefault(partition, Map.of())
-                  .values()
-                  .forEach(end -> witnessAt(end, record)));
-      if (lost.hold(record)) {
-        add(new Change.PutVertex(record, remade(record, left).row()));
-      }
-    });
+    remains.values().stream().filter(left -> lost.hold(left.record)).forEach(this::remake);
     harmed.forEach(this::revokeWhereGone);
     flush();
   }
 
-  private void noteWitness(VertexId record, ChangeFile.Part part) {
-    Remains left = remains.computeIfAbsent(record, _ -> new Remains());
-    left.partitions.set(part.partition());
-    if (LostPartitions.isOfRebuild(part)) {
-      left.mended.set(part.partition());
-    } else if (left.version == 0 || part.version() < left.version) {
-      left.version = part.version();
+  /**
+   * After a further loss, a mended half may be all that is left of its transaction. It is committed
+   * apart from its witness, so a hold of its two ends stands for it there (Q9).
+   */
+  private void witnessAt(VertexId end, VertexId keptEnd, Remains left) {
+    int partition = lost.partitionOf(end);
+    if (lost.include(partition) && left.mended.add(List.of(partition, lost.partitionOf(keptEnd)))) {
+      left.partitions.set(partition);
+      add(
+          UsedKeys.witness(end, left.record, left.revocable),
+          new Change.HoldPair(end, 0, keptEnd, false));
     }
   }
 
-  /** After a further loss, a mended half may be all that is left of its transaction. */
-  private void witnessAt(VertexId end, VertexId record) {
-    if (!remainsIn(lost.partitionOf(end), record)) {
-      requireNonNull(remains.get(record)).partitions.set(lost.partitionOf(end));
-      add(UsedKeys.witness(end, record));
-    }
-  }
-
-  private boolean remainsIn(int partition, VertexId record) {
-    Remains left = remains.get(record);
-    return left != null && left.partitions.get(partition);
-  }
-
-  /** Below level 3, the directory does not tell which transactions changed the catalog. */
-  private KeyUse remade(VertexId record, Remains left) {
-    if (point.level() < Level.THIRD.number() || ofCommands.contains(record) || left.version == 0) {
-      return KeyUse.at(nowMillis);
-    }
-    List<Integer> written = left.partitions.stream().boxed().toList();
-    return new KeyUse(nowMillis, lost.partitionCount(), written, null, left.version);
+  private void remake(Remains left) {
+    List<Integer> written = left.revocable ? left.partitions.stream().boxed().toList() : List.of();
+    KeyUse use = new KeyUse(nowMillis, lost.partitionCount(), written, null);
+    add(new Change.PutVertex(left.record, use.row()));
   }
 
   private void revokeWhereGone(VertexId record, KeyUse use) {
-    // The archive may have a transaction, and not yet the record that a rebuild made for it.
-    if (use.earlierVersion() != 0 && use.earlierVersion() <= point.version()) {
-      return;
-    }
+    Remains left = remains.get(record);
     for (int partition : use.written()) {
-      if (lost.include(partition) && !remainsIn(partition, record)) {
+      if (lost.include(partition) && (left == null || !left.partitions.get(partition))) {
         add(new Change.PutVertex(use.revocationIn(partition, record), KeyUse.at(nowMillis).row()));
       }
     }
   }
 
-  private void add(Change change) {
-    unflushed.add(change);
+  private void add(Change... together) {
+    Collections.addAll(unflushed, together);
     if (unflushed.size() >= CHANGES_A_FLUSH) {
       flush();
     }

@@ -43,7 +43,7 @@ import keystone.wire.history.HistoryState;
 import keystone.wire.history.RebuiltCopy;
 
 /**
- * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q9). It runs in
+ * Rebuilds the partitions that have lost every copy, while the others serve (Q1 to Q10). It runs in
  * an operator's process, and changes nothing that users see until its last step, so it can be run
  * again after any failure. Its methods block the calling fiber, and throw {@link
  * KeystoneException}.
@@ -138,9 +138,8 @@ public final class Rebuild {
     KeyMending keys =
         new KeyMending(
             partitions,
-            point,
             Math.max(loop.epochMillis(), SECONDS.toMillis(now.time().membersSeconds())));
-    keys.restore(now.state().unarchivedKeys());
+    keys.restore(now.state().unarchivedKeys(), point.version());
     Consumer<ChangeFile.Part> follow = mending::follow;
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
@@ -206,6 +205,7 @@ public final class Rebuild {
         .latestOwn(
             today,
             frontier,
+            state::isTakenBack,
             epoch -> state.listed().stream().anyMatch(each -> each.ownerEpoch() == epoch))
         .filter(found -> state.isArchiving() && found.version() >= frontier);
   }

@@ -22,7 +22,9 @@ public final class FinalChanges {
   private final Attempt attempt;
   private final GraphServices services;
   private final Caller caller;
-  private @Nullable IdempotencyKey usedKey;
+  private @Nullable UsedKey used;
+
+  private record UsedKey(IdempotencyKey key, KeyUse use) {}
 
   FinalChanges(Attempt attempt, GraphServices services, Caller caller) {
     this.attempt = attempt;
@@ -37,7 +39,7 @@ public final class FinalChanges {
 
   /** The same, for one whose commit begins a build. */
   public List<Change> all(@Nullable IdempotencyKey key, KeyUse.@Nullable Build build) {
-    usedKey = key;
+    used = null;
     WriteSet writes = attempt.writes();
     if (caller.clearance().testsLabelWithoutKey(attempt.catalog())) {
       writes.noteCatalogRead();
@@ -50,7 +52,8 @@ public final class FinalChanges {
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, attempt);
     if (key != null) {
-      key.markUsed(attempt, useBy(changes, build));
+      used = new UsedKey(key, useBy(changes, build));
+      key.markUsed(attempt, used.use);
     }
     List<Change> all = withLastLabels(writes.sizeBytes() == sizeBytes ? changes : writes.changes());
     OwnChanges.requireFitForCommit(all, writes, caller.lifeline());
@@ -64,7 +67,7 @@ public final class FinalChanges {
         attempt.isAt(Level.THIRD) && !attempt.changesCatalog()
             ? UsedKeys.partitionsWritten(changes, partitionCount)
             : List.of();
-    return new KeyUse(services.directory().latestMillis(), partitionCount, written, build, 0);
+    return new KeyUse(services.directory().latestMillis(), partitionCount, written, build);
   }
 
   /** Adds the records of the labels with which these changes delete vertices (K13). */
@@ -84,8 +87,8 @@ public final class FinalChanges {
   public SortedMap<Integer, List<Change>> sharesOf(List<Change> changes) {
     Snapshot snapshot = attempt.snapshot();
     var shares = Committer.byPartition(changes, snapshot.partitionCount(), caller.lifeline());
-    if (usedKey != null) {
-      usedKey.addWitnesses(shares.values());
+    if (used != null) {
+      used.key.addWitnesses(used.use, shares.values());
     }
     return Origin.addTo(
         shares,

@@ -115,8 +115,8 @@ public final class IdempotencyKey {
   }
 
   /** Lets the key outlive the loss of its partition wherever the transaction does (Q6). */
-  public void addWitnesses(Collection<List<Change>> shares) {
-    records.forEach(record -> UsedKeys.addWitnesses(record, shares));
+  public void addWitnesses(KeyUse use, Collection<List<Change>> shares) {
+    records.forEach(record -> UsedKeys.addWitnesses(record, !use.written().isEmpty(), shares));
   }
 
   /** Frees the key, if any, that a constraint was declared under. From level 3. */

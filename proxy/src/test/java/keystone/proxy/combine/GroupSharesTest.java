@@ -36,7 +36,7 @@ final class GroupSharesTest {
   }
 
   private static Change witness(String key) {
-    return UsedKeys.witness(BUSY, VertexId.of(UsedKeys.LABEL, key));
+    return UsedKeys.witness(BUSY, VertexId.of(UsedKeys.LABEL, key), true);
   }
 
   private static Change edge(long id) {

@@ -61,7 +61,9 @@ abstract class RebuildFixture {
             (process, database) -> proxies.add(new Statements(process, database)));
     simulation.network().setTap((from, _, message) -> !isLost.test(from, message));
     Levels build =
-        test.getTags().contains("first-level") ? Levels.ONLY_FIRST : Levels.OF_THIS_BUILD;
+        test.getTags().contains("first-level")
+            ? Levels.ONLY_FIRST
+            : test.getTags().contains("second-level") ? new Levels(2, 2) : Levels.OF_THIS_BUILD;
     cluster.machines().forEach(machine -> machine.restartAs(build));
     simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 2, LIMIT);
     run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY");

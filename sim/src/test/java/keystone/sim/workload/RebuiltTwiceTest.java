@@ -2,24 +2,51 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import keystone.blob.Priority;
+import keystone.model.VertexId;
+import keystone.model.change.UsedKeys;
+import keystone.model.io.Level;
 import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.SimCluster;
+import keystone.store.history.Replay;
+import keystone.wire.Message;
+import keystone.wire.directory.AdminCommand;
+import keystone.wire.history.EpochLinks;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryRequest;
+import keystone.wire.history.HistoryState;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.PinnedManifests;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** After two losses, a key is used exactly if something of its transaction is left (Q9). */
+/** After several losses, a key is used exactly if something of its transaction is left (Q9). */
 final class RebuiltTwiceTest extends RebuildFixture {
   private static final int KEYS = 200;
+  private static final String WITH_COMMAND =
+      "CREATE (:B) WITH 1 AS one CALL keystone.setTimeProperty('T%d', 'ts')";
+  private static final BiPredicate<String, Message> STALLED_ARCHIVE =
+      (from, message) ->
+          message instanceof PinnedManifests.Request
+              || (message instanceof ShardOrder && !from.equals("operator"));
 
   @Test
   void twoRebuildsMayEachTakeBackAPart() {
     run("MATCH (a:A) SET a.keys = []");
-    writeAndLose(
-        KEYS, key -> ends(key) + "SET a.keys = a.keys + %d, b.keys = b.keys + %<d".formatted(key));
+    writeAndLose(KEYS, RebuiltTwiceTest::appendOf);
 
     List<Object> left = run("MATCH (a:A) UNWIND a.keys AS key RETURN DISTINCT key");
     assertThat(left).hasSizeBetween(1, KEYS - 1);
@@ -35,23 +62,151 @@ final class RebuiltTwiceTest extends RebuildFixture {
     assertThat(usedKeys(KEYS)).containsExactlyInAnyOrderElementsOf(left);
   }
 
-  @Test
-  void andThroughAThirdLoss() {
-    writeAndLose(KEYS, RebuiltTwiceTest::linkOf);
-    simulation.runFor(Duration.ofSeconds(5));
-    loseDisks(holdersOf(3));
-    rebuild();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void andThroughAnyNumberOfLosses(int seed) {
+    Random random = new Random(seed);
+    run("MATCH (a:A) SET a.keys = []");
+    stallArchive();
+    Set<Object> left = Set.of();
+    for (int loss = 0; loss < 6; loss++) {
+      // A free key is used again, perhaps for other work.
+      for (int key = 0; key < KEYS; key++) {
+        if (!left.contains((long) key) && (loss == 0 || random.nextBoolean())) {
+          String statement = random.nextInt(4) == 0 ? appendOf(key) : linkOf(key);
+          assertThat(runKeyed(key, statement)).isEqualTo("ok");
+        }
+      }
+      List<Machine> nodes = new ArrayList<>(cluster.storage());
+      nodes.remove(random.nextInt(nodes.size()));
+      loseDisks(nodes);
+      rebuild();
+      simulation.runFor(Duration.ofSeconds(5));
 
-    List<Object> left = run("MATCH ()-[f:F]->() RETURN f.key");
-    assertThat(usedKeys(KEYS)).containsAll(left);
+      left =
+          rows(
+              "MATCH ()-[f:F]->() RETURN f.key AS key UNION MATCH (a:A) UNWIND a.keys AS key RETURN key");
+      assertThat(left).hasSizeBetween(1, KEYS - 1);
+      assertThat(usedKeys(KEYS)).as("after loss %d", loss + 1).hasSameElementsAs(left);
+    }
   }
 
   @Test
   void aChangeOfTheCatalogKeepsItsKeyThroughBoth() {
-    writeAndLose(
-        100, "CREATE (:B) WITH 1 AS one CALL keystone.setTimeProperty('T%d', 'ts')"::formatted);
+    writeAndLose(100, WITH_COMMAND::formatted);
 
     assertThat(usedKeys(100)).hasSize(100);
+  }
+
+  @Test
+  @Tag("second-level")
+  void evenIfItWasSentBeforeTheUpgradeEnded() {
+    cluster.machines().forEach(machine -> machine.restartAs(SimCluster.NEW_BUILD));
+    simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 4, LIMIT);
+    proxies.subList(0, 2).clear();
+    simulation.runFor(Duration.ofSeconds(30));
+    int key = first(each -> VertexId.of(UsedKeys.LABEL, "0:k" + each).partition(PARTITIONS) == 3);
+    int id = first(each -> !holdersOf(partitionOf(each)).equals(holdersOf(3)));
+
+    // The call is held up while the level rises and an epoch begins, which its session outlasts.
+    // Epochs begin a second apart, and the rise takes a second.
+    writeAndAwaitEpoch();
+    simulation.runFor(Duration.ofMillis(900));
+    cluster.order(new AdminCommand.Finalize(Level.NEWEST));
+    simulation.runFor(Duration.ofMillis(950));
+    String proxy = proxies.getFirst().process().name();
+    List<Message> delayed = new ArrayList<>();
+    isLost =
+        (from, message) ->
+            from.equals(proxy)
+                && (!delayed.isEmpty() || message.toString().contains("ChangeCatalog"))
+                && delayed.add(message);
+    var call =
+        startKeyed(
+            key,
+            "MATCH (a:A {id: %d}) SET a.u = -1 WITH a CALL keystone.setTimeProperty('T', 'ts')"
+                .formatted(id));
+    simulation.runUntil(() -> observer.image().level() == Level.NEWEST, LIMIT);
+    long raised = observer.image().version();
+    writeAndAwaitEpoch();
+    simulation.runFor(Duration.ofMillis(30));
+    isLost = STALLED_ARCHIVE;
+    assertThat(simulation.await(call, LIMIT)).isEqualTo("ok");
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(history().archive().frontier()).isGreaterThanOrEqualTo(raised);
+    assertThat(history().unarchivedKeys()).as("it went without its key").isEmpty();
+
+    loseDisks(holdersOf(3));
+    rebuild();
+    simulation.runFor(Duration.ofSeconds(5));
+    loseDisks(holdersOf(partitionOf(id)));
+    rebuild();
+
+    assertThat(run("MATCH (a:A) WHERE a.u + 1 = 0 RETURN a.id")).isEmpty();
+    assertThat(runKeyed(key, "CREATE (:Again)")).isEqualTo("ALREADY_APPLIED");
+  }
+
+  /** Its header is held back in the bucket, as a slow upload would be. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEpochThatArrivesAfterARebuildIsNotReplayed(boolean logged) {
+    stallArchive();
+    IntStream.range(0, KEYS).forEach(key -> runKeyed(key, linkOf(key)));
+    List<HistoryCommand.Advance> late = new ArrayList<>();
+    isLost =
+        (from, message) ->
+            message instanceof HistoryRequest request
+                    && !from.equals("operator")
+                    && request.command() instanceof HistoryCommand.Advance advance
+                ? late.add(advance)
+                : !late.isEmpty() && STALLED_ARCHIVE.test(from, message);
+    simulation.runUntil(() -> !late.isEmpty(), LIMIT);
+    String header = late.getFirst().header();
+    int sizeBytes = new EpochLinks.Link(header, 0).sizeBytes();
+    byte[] content = simulation.await(blobs().get(header, 0, sizeBytes, Replay.PATIENT), LIMIT);
+    simulation.await(blobs().delete(header), LIMIT);
+    loseDisks(cluster.storage());
+    rebuild();
+
+    simulation.await(blobs().put(header, ByteBuffer.wrap(content), Priority.DURABILITY), LIMIT);
+    if (logged) {
+      simulation.await(directory().apply(late.getFirst()), LIMIT);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    loseDisks(holdersOf(3));
+    rebuild();
+
+    assertThat(run("MATCH (a:A) WITH * MATCH (a)-[f:F]-() RETURN f.key")).isEmpty();
+    assertThat(usedKeys(KEYS)).isEmpty();
+  }
+
+  private static int first(IntPredicate fits) {
+    return IntStream.range(0, KEYS).filter(fits).findFirst().orElseThrow();
+  }
+
+  private static int partitionOf(long id) {
+    return VertexId.of(1, id).partition(PARTITIONS);
+  }
+
+  /** Returns as that epoch begins. */
+  private void writeAndAwaitEpoch() {
+    BiPredicate<String, Message> before = isLost;
+    AtomicBoolean begun = new AtomicBoolean();
+    isLost =
+        (from, message) -> {
+          begun.compareAndSet(false, message instanceof ShardOrder);
+          return before.test(from, message);
+        };
+    proxies.getLast().await(simulation, "CREATE (:B)", LIMIT);
+    simulation.runUntil(begun::get, LIMIT);
+  }
+
+  private HistoryState history() {
+    return simulation.await(directory().look(), LIMIT).state();
+  }
+
+  private static String appendOf(int key) {
+    return ends(key) + "SET a.keys = a.keys + %d, b.keys = b.keys + %<d".formatted(key);
   }
 
   private static String linkOf(int key) {
@@ -62,17 +217,22 @@ final class RebuiltTwiceTest extends RebuildFixture {
     return "MATCH (a:A {id: %d}), (b:A {id: %d}) ".formatted(key % 20, 20 + key / 10);
   }
 
-  /** The second loss spares one node that has a rebuilt partition. */
-  private void writeAndLose(int keys, IntFunction<String> statement) {
+  private void stallArchive() {
     simulation.runFor(Duration.ofSeconds(5));
-    isLost =
-        (from, message) ->
-            message instanceof PinnedManifests.Request
-                || (message instanceof ShardOrder && !from.equals("operator"));
+    isLost = STALLED_ARCHIVE;
+  }
+
+  private void writeAndLose(int keys, IntFunction<String> statement) {
+    stallArchive();
     for (int key = 0; key < keys; key++) {
       assertThat(runKeyed(key, statement.apply(key))).isEqualTo("ok");
     }
-    loseDisks(victims);
+    loseTwice();
+  }
+
+  /** The second loss spares one node that has a rebuilt partition. */
+  private void loseTwice() {
+    loseDisks(holdersOf(3));
     rebuild();
     simulation.runFor(Duration.ofSeconds(5));
     Machine spared = holdersOf(3).getFirst();
@@ -82,7 +242,7 @@ final class RebuiltTwiceTest extends RebuildFixture {
 
   private List<Object> usedKeys(int keys) {
     return IntStream.range(0, keys)
-        .filter(key -> runKeyed(key, "CREATE (:Again)").equals("ALREADY_APPLIED"))
+        .filter(key -> runKeyed(key, "CREATE (a:Again) DELETE a").equals("ALREADY_APPLIED"))
         .<Object>mapToObj(key -> (long) key)
         .toList();
   }

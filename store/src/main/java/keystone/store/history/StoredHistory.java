@@ -236,9 +236,11 @@ public final class StoredHistory {
    * <p>A copy of the cluster may have gone on in an earlier owner epoch. So one of those counts
    * only as far as the logged frontier, and the start of the next.
    *
+   * @param isTakenBack tells of an epoch's end whether a rebuild has gone on without it (Q10)
    * @param wasOwn tells of an earlier owner epoch whether the cluster has run in it
    */
-  public Optional<RestorePoint> latestOwn(HistoryLayout today, long frontier, IntPredicate wasOwn) {
+  public Optional<RestorePoint> latestOwn(
+      HistoryLayout today, long frontier, LongPredicate isTakenBack, IntPredicate wasOwn) {
     List<Entry> bases = checkpointsOf(today.clusterId());
     if (bases.isEmpty()) {
       return Optional.empty();
@@ -252,7 +254,9 @@ public final class StoredHistory {
         layout = epoch.layout();
         limit = shared;
       }
-      if (epoch.layout().equals(layout) && epoch.through() <= limit) {
+      if (epoch.layout().equals(layout)
+          && epoch.through() <= limit
+          && !isTakenBack.test(epoch.through())) {
         own.add(epoch);
         shared = Math.min(shared, epoch.after());
       }

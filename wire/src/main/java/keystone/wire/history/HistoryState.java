@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param erasedAt the version at which the latest erasure began, or 0. Not at format level 1
  * @param settings null until they are logged, which takes format level 3 (K15)
  * @param unarchivedKeys oldest first. Not below format level 3
+ * @param rebuiltAt the version at which the latest rebuild ended, or 0. Not below format level 3
  */
 public record HistoryState(
     List<Checkpoint> checkpoints,
@@ -26,10 +27,11 @@ public record HistoryState(
     Inheritance inheritance,
     long erasedAt,
     @Nullable ClusterSettings settings,
-    List<KeptKey> unarchivedKeys) {
+    List<KeptKey> unarchivedKeys,
+    long rebuiltAt) {
   public static final HistoryState NONE =
       new HistoryState(
-          List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0, null, List.of());
+          List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE, 0, null, List.of(), 0);
 
   /**
    * How far the archive reaches.
@@ -84,6 +86,11 @@ public record HistoryState(
     return checkpoints.stream().anyMatch(Checkpoint::isScheduled);
   }
 
+  /** Whether an epoch that ends there has writes which a rebuild has since taken back (Q10). */
+  public boolean isTakenBack(long through) {
+    return archive.frontier < through && through < rebuiltAt;
+  }
+
   /** Those that have not been dropped. */
   public List<Checkpoint> listed() {
     return checkpoints.stream().filter(each -> !each.isDropped()).toList();
@@ -134,7 +141,8 @@ public record HistoryState(
             in.readList(ByteReader::readLong), in.readVarLong(), in.readLong(), in.readBoolean()),
         in.has(Level.SECOND) ? in.readVarLong() : 0,
         in.has(Level.THIRD) ? in.readOptional(ClusterSettings::read) : null,
-        in.has(Level.THIRD) ? in.readList(KeptKey::read) : List.of());
+        in.has(Level.THIRD) ? in.readList(KeptKey::read) : List.of(),
+        in.has(Level.THIRD) ? in.readVarLong() : 0);
   }
 
   public void write(ByteWriter out) {
@@ -154,6 +162,7 @@ public record HistoryState(
     if (out.has(Level.THIRD)) {
       out.writeOptional(settings, ClusterSettings::write);
       out.writeList(unarchivedKeys, KeptKey::write);
+      out.writeVarLong(rebuiltAt);
     }
   }
 }
