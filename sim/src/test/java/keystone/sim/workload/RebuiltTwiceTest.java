@@ -38,10 +38,6 @@ final class RebuiltTwiceTest extends RebuildFixture {
   private static final int KEYS = 200;
   private static final String WITH_COMMAND =
       "CREATE (:B) WITH 1 AS one CALL keystone.setTimeProperty('T%d', 'ts')";
-  private static final BiPredicate<String, Message> STALLED_ARCHIVE =
-      (from, message) ->
-          message instanceof PinnedManifests.Request
-              || (message instanceof ShardOrder && !from.equals("operator"));
 
   @Test
   void twoRebuildsMayEachTakeBackAPart() {
@@ -130,7 +126,7 @@ final class RebuiltTwiceTest extends RebuildFixture {
     long raised = observer.image().version();
     writeAndAwaitEpoch();
     simulation.runFor(Duration.ofMillis(30));
-    isLost = STALLED_ARCHIVE;
+    isLost = RebuiltTwiceTest::isOfArchive;
     assertThat(simulation.await(call, LIMIT)).isEqualTo("ok");
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(history().archive().frontier()).isGreaterThanOrEqualTo(raised);
@@ -159,7 +155,7 @@ final class RebuiltTwiceTest extends RebuildFixture {
                     && !from.equals("operator")
                     && request.command() instanceof HistoryCommand.Advance advance
                 ? late.add(advance)
-                : !late.isEmpty() && STALLED_ARCHIVE.test(from, message);
+                : !late.isEmpty() && isOfArchive(from, message);
     simulation.runUntil(() -> !late.isEmpty(), LIMIT);
     String header = late.getFirst().header();
     int sizeBytes = new EpochLinks.Link(header, 0).sizeBytes();
@@ -217,9 +213,14 @@ final class RebuiltTwiceTest extends RebuildFixture {
     return "MATCH (a:A {id: %d}), (b:A {id: %d}) ".formatted(key % 20, 20 + key / 10);
   }
 
+  private static boolean isOfArchive(String from, Message message) {
+    return message instanceof PinnedManifests.Request
+        || (message instanceof ShardOrder && !from.equals("operator"));
+  }
+
   private void stallArchive() {
     simulation.runFor(Duration.ofSeconds(5));
-    isLost = STALLED_ARCHIVE;
+    isLost = RebuiltTwiceTest::isOfArchive;
   }
 
   private void writeAndLose(int keys, IntFunction<String> statement) {
