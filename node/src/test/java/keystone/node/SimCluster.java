@@ -59,6 +59,7 @@ final class SimCluster {
   /** A machine, with the latest process that was started on it. */
   final class Machine {
     final String name;
+    String zone = "";
     SimDisk disk = simulation.newDisk();
     SimProcess process;
     StorageNode node;
@@ -92,7 +93,7 @@ final class SimCluster {
       Executor blobThread = run.newWorker(MILLISECONDS.toNanos(3));
       BlobStore view =
           blobLayers.apply(bucket.through(task -> whenBlobsReachable(run, blobThread, task)), run);
-      NodeProfile profile = new NodeProfile(name, "", new Address(name, 1), new Address(name, 2));
+      NodeProfile profile = new NodeProfile(name, zone, new Address(name, 1), new Address(name, 2));
       StorageNode.Host host =
           new StorageNode.Host(
               run,

@@ -36,7 +36,9 @@ final class Peers {
     this.replies = replies;
   }
 
-  void update(ClusterImage image) {
+  /** A node that was suspected may have been the one out of reach, so it times all afresh (P10g). */
+  void update(ClusterImage image, int self) {
+    boolean wasAway = !image.node(self).alive();
     for (NodeInfo node : image.nodes()) {
       if (node.id() == byNode.size()) {
         byNode.add(connect(node));
@@ -46,7 +48,7 @@ final class Peers {
         byProcess.remove(old.process());
         monitor.remove(old.health());
       }
-      if (!node.alive()) {
+      if (wasAway || !node.alive()) {
         byNode.get(node.id()).presumeDead();
       }
     }

@@ -128,7 +128,7 @@ public final class Primaries {
     if (byPartition.length == 0) {
       byPartition = new Primary[image.partitionCount()];
     }
-    peers.update(image);
+    peers.update(image, agent().node());
   }
 
   /** Takes office, or goes on in it, under a placement that names this replica as the primary. */
