@@ -69,12 +69,17 @@ final class LostZoneTest {
 
   private static SimCluster inThreeZones(long seed) {
     SimCluster cluster =
-        new SimCluster(seed, 12, 96, NodeSettings.withMemory(16 << 20), machines -> {
-          for (int i = 0; i < machines.size(); i++) {
-            machines.get(i).zone = "zone-" + i % 3;
-            machines.get(i).restart();
-          }
-        });
+        new SimCluster(
+            seed,
+            12,
+            96,
+            NodeSettings.withMemory(16 << 20),
+            machines -> {
+              for (int i = 0; i < machines.size(); i++) {
+                machines.get(i).zone = "zone-" + i % 3;
+                machines.get(i).restart();
+              }
+            });
     cluster.settle();
     return cluster;
   }

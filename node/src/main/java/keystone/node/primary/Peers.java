@@ -36,7 +36,9 @@ final class Peers {
     this.replies = replies;
   }
 
-  /** A node that was suspected may have been the one out of reach, so it times all afresh (P10g). */
+  /**
+   * A node that was suspected may have been the one out of reach, so it times all afresh (P10g).
+   */
   void update(ClusterImage image, int self) {
     boolean wasAway = !image.node(self).alive();
     for (NodeInfo node : image.nodes()) {
