@@ -25,13 +25,14 @@ machines, traversals hold, writes do not, and waits for the primary and the slow
 | [The wide shape](wide-switches.md), all settings mixed | 1.6 | 2.1 | 32 to 36% | 22 to 33% |
 | The same, in the product's own turns | 1.1 | 1.6 | | |
 | [The wide shape on quieter hosts](wide-switches.md#the-same-shape-again-with-no-switch-on), with a shorter commit and less benching | 1.8 | 2.7 to 2.9 | 50 to 53% | 12 to 17% |
+| [Two billion vertices on 96 machines](two-billion.md#the-same-test-with-todays-code), with no moves | 1.2 | 2.1 | 31% | 38% |
 
 The floors are the lower of each cluster's two. In the first three rows the waits are under 40%. With the primary's own sync they would be 39 to 44% in the wide shape, but two of
 three copies must still sync, so most of that time would stay.
 
-The last row meets two of the three conditions. Its traversals took 63 ms, which is within 1.3 times only the floor that was measured at the end.
+The fourth row meets two of the three conditions. Its traversals took 63 ms, which is within 1.3 times only the floor that was measured at the end.
 
 ## The decision
 
-Replication stays as it is, since traversals have not held either. **It is now close.** The commit has shrunk, and waiting for copies is the largest part of a slow write. Some of
-that may be the price of benching less, with one node that lost 58% of its time, and trying that is much cheaper. If writes then still miss alone, build it.
+Replication stays as it is. No run has met all three conditions. On 48 machines waiting for copies was the largest part of a slow write, but traversals did not hold. On 96 they held and writes did not, but
+the directory's leader was the larger cause, and this design does nothing for that. It is worth asking again once the leader is out of the way.

@@ -44,3 +44,47 @@ hub of 50 million edges. It has not been run since, and no smaller cluster has t
 2. What changes when 2% of the partitions move and an index is built, and when four nodes come back with empty caches?
 3. What do clients see when a machine is lost, and then another zone? Does the audit pass afterwards?
 4. Where does each role's CPU go, and the bucket's bandwidth?
+
+### The runs
+
+One cluster ran c75791d6 with the seed 48611, `--least-busy`, 4,096 connections and six generators. It was held for 34 minutes, and cost 411 core-hours. The hosts withheld 10 to 12% of the
+storage machines' time, and 44% on the worst. The floor's p99 was 67 ms before loading and 114 at the end. We go by the first, so the limits are 87 ms for traversals and 107 for writes.
+No answer was wrong in 23.7 million.
+
+| At 38,400 a second | Seconds | Traversals' p50, p99, ms | Writes' p50, p99 | Refused | Elections | CPU, µs: nodes, proxies, blobs, directory |
+|---|---|---|---|---|---|---|
+| `recent` | 300 | 23, 79 | 43, 142 | 0 | 1 | 1,041, 587, 46, 33 |
+| `churn`, with the faults below | 270 | 29, 220 | 58, 322 | 8 | 2 | 1,477, 611, 223, 33 |
+
+| Part of the second run | Seconds | The median second's p99: traversals, writes | The worst second's | Seconds over twice the limit |
+|---|---|---|---|---|
+| Moves and builds alone | 0 to 70 | 94, 161 | 223, 465 | 2, 18 |
+| Four nodes of one zone are killed, and start with empty caches: about 680 primaries | 70 to 135 | 81, 143 | 281, 381 | 1, 9 |
+| A machine of the second zone is lost | 135 to 200 | 104, 202 | 363, 455 | 6, 29 |
+| The third zone and its member are cut off | 200 to 235 | 93, 138 | 1,057, 2,196 | 7, 9 |
+| That zone returns | 235 to 270 | 93, 135 | 721, 1,036 | 8, 4 |
+
+Nine machines were profiled for 20 s in each run, which is in these figures.
+
+### The answers
+
+1. **50 ms did not hold. Traversals were within the limit for such hosts, at 1.2 times the floor, and writes were not, at 2.1.** The commit was 38% of slow writes' time, and 48% in `churn`.
+   The leader's machine is the busiest of all. It sends 20,000 to 25,000 packets a second, four times a node's. Writes' *median* follows what its host withholds:
+
+   | Withheld from the leader, in 12 s of the two runs | Its packets a second | Its loop's stalls, ms a second | Writes' p50 |
+   |---|---|---|---|
+   | 1 to 4% | 19,000 to 25,000 | 14 to 160 | 35 to 60, mostly under 40 |
+   | 26 to 34% | 13,000 to 15,000 | 210 to 370 | 59 to 88 |
+   | 42 to 48% | 9,500 to 11,700 | 430 to 560 | 95 to 115 |
+
+   A leader that was slow for a minute stayed, since its followers had learnt to expect that. Waits for the primary and the slower backup were 31% of slow writes' time, so [writes that pass a copy](any-two.md) are not the next step.
+2. Moves and builds cost 37% more CPU, and took 2.65 GB a second from the bucket, which is 60% of its cap. That is about 35 MB for each of 62 moves a second. Five indexes were built, in 73 s on average. The longest took 132 s, which is over the 120
+   allowed. The cold restart refused nothing, and hardly shows. It had caused all 799 refusals before.
+3. The machine's loss refused nothing, and held writes for half a second. Its part of the table is mostly the leader's host. The zone's loss refused 8 reads, and gave seven bad seconds, so that target is missed. Two faults showed:
+   - **When the zone returned, 47 healthy nodes of the other two were benched.** Its nodes' links came back one by one, and each node reported the others as silent for 35 s. A node that was suspected now times its peers afresh (P10g).
+     `LostZoneTest` showed it at two of three seeds. Ignoring such reports at the leader was the other way, but the node already had the state for a peer that has never answered.
+   - **A few writes waited for up to 14 s,** about as many as one partition gets. Their primary had no backup that answered. They ended 1.3 s after a node that had been benched before the cut was let back, and also 15 s after the cut.
+     Twenty-two simulated runs with a benched node, a dead one and moves did not show it. The log of slow requests does not name the partition, which would have settled it.
+
+   The audit read 750 GB in 264 s, over half of it for the last partitions, and found nothing wrong. Its first lookup of 1.25 million cold accounts matched, after 78 s. I ended it there, so the other lookups were not made.
+4. A node's core loop is 75% of its CPU in `recent`, and reading the graph is under a tenth of that. The rest is mostly sockets, polling and waking. In `churn` the blob client's thread takes a third as much as the core loop.
