@@ -1,6 +1,8 @@
 package keystone.blob.cache;
 
+import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,13 +51,14 @@ final class BlockReads {
   }
 
   void expect(Map<String, char[]> told) {
+    int hotReads = hotReadsAmong(told.values());
     List<Lack> lacks = new ArrayList<>();
     told.forEach((name, reads) -> {
       CachedObject object = objects.get(name);
       if (object != null && object.filled != null && object.blocks() == reads.length) {
         for (int block = 0; block < reads.length; block++) {
           object.reads[block] = reads[block];
-          if (reads[block] > 0 && object.lacks(block)) {
+          if (reads[block] >= hotReads && object.lacks(block)) {
             lacks.add(new Lack(object, block, reads[block]));
           }
         }
@@ -66,6 +69,16 @@ final class BlockReads {
         .subList(Math.max(0, lacks.size() - Filler.MAX_DEMANDS), lacks.size())
         .forEach(lack -> filler.demand(lack.object, lack.block));
     filler.fill();
+  }
+
+  /**
+   * Blocks that stand out by less than this were only met by chance. They are left to the fill,
+   * which asks for several in a request, and keeps an object's together.
+   */
+  private static int hotReadsAmong(Collection<char[]> counts) {
+    double mean =
+        counts.stream().flatMapToInt(reads -> CharBuffer.wrap(reads).chars()).average().orElse(0);
+    return (int) Math.min(Admission.BLOCK_PAGES, 2 * mean + 2);
   }
 
   /** Nothing calls while every read hits, so several periods may have passed. */

@@ -27,7 +27,7 @@ final class CachedObject {
   int nextBlock;
 
   /** A copy from before a restart has this rank until it is asked for. */
-  Rank rank = Rank.NEXT;
+  private Rank rank = Rank.NEXT;
 
   /** See {@link CachingBlobStore#keepEnd}. */
   int firstEndBlock = Integer.MAX_VALUE;
@@ -42,6 +42,20 @@ final class CachedObject {
     this.sizeBytes = sizeBytes;
     this.reads = new char[Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES))];
     this.copies = new AtomicReferenceArray<>(reads.length);
+  }
+
+  Rank rank() {
+    return rank;
+  }
+
+  void setRank(Rank other) {
+    rank = other;
+    for (int block = 0; block < blocks(); block++) {
+      Copy copy = copy(block);
+      if (copy != null) {
+        copy.region().changed();
+      }
+    }
   }
 
   int blocks() {
@@ -87,8 +101,7 @@ final class CachedObject {
 
   void add(Copy copy) {
     copies.set(copy.entry().block(), copy);
-    copy.region().copies.add(copy);
-    copy.region().livePages += copy.entry().pages();
+    copy.region().add(copy);
   }
 
   /** Takes a copy out of use, and says whether it still was in use. */
@@ -106,8 +119,7 @@ final class CachedObject {
   }
 
   static void release(Copy copy) {
-    copy.region().copies.remove(copy);
-    copy.region().livePages -= copy.entry().pages();
+    copy.region().remove(copy);
   }
 
   void removeAll() {

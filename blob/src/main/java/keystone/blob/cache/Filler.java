@@ -17,8 +17,10 @@ import java.util.function.LongConsumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
+import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.Region.Copy;
+import keystone.model.catalog.Team;
 import keystone.runtime.Disk;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,13 @@ final class Filler {
   private static final int MAX_IN_FLIGHT = 8;
   static final int MAX_DEMANDS = 1024;
   private static final long PAUSE_AFTER_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * It takes turns with the jobs, as a team that nobody else is in. Beside lookups, background work
+   * goes one request at a time, and each of a job's would wait for all the blocks that are queued.
+   */
+  private static final Urgency BESIDE_JOBS =
+      new Urgency(Priority.BACKGROUND, Urgency.NO_TIMEOUT, Team.DEFAULT_SHARE);
 
   private record Demand(CachedObject object, int block) {}
 
@@ -95,7 +104,7 @@ final class Filler {
         store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
     queues.addAll(essentialByEndpoint);
     for (Rank rank : List.of(Rank.SERVED, Rank.NEXT, Rank.SPARE)) {
-      ordinary.put(rank, new Queue(Urgency.BACKGROUND));
+      ordinary.put(rank, new Queue(BESIDE_JOBS));
     }
     queues.addAll(ordinary.values());
     this.regions =
@@ -141,8 +150,8 @@ final class Filler {
   /** Gives an object another rank, and fills it anew. */
   void rerank(CachedObject object, Rank rank, CompletableFuture<Void> filled) {
     remove(object);
-    boolean givesWay = object.rank.isAbove(rank) && object.cachedBytes() > 0;
-    object.rank = rank;
+    boolean givesWay = object.rank().isAbove(rank) && object.cachedBytes() > 0;
+    object.setRank(rank);
     object.filled = filled;
     if (givesWay) {
       admission.reconsider();
@@ -187,7 +196,7 @@ final class Filler {
       int from = block * CachedObject.BLOCK_BYTES;
       Copy copy =
           queue.inFlight < 8 * MAX_IN_FLIGHT && object.lacks(block)
-              ? regions.allocate(object, block)
+              ? regions.allocateNext(object, block)
               : null;
       if (copy != null) {
         byte[] bytes = Arrays.copyOfRange(content, from, from + object.lengthOf(block));
@@ -204,9 +213,9 @@ final class Filler {
   }
 
   private Queue queueOf(CachedObject object) {
-    return object.rank == Rank.ESSENTIAL
+    return object.rank() == Rank.ESSENTIAL
         ? essentialByEndpoint.get(Endpoint.indexOf(object.name, essentialByEndpoint.size()))
-        : Objects.requireNonNull(ordinary.get(object.rank));
+        : Objects.requireNonNull(ordinary.get(object.rank()));
   }
 
   void fill() {
@@ -250,11 +259,11 @@ final class Filler {
       return true;
     }
     object.nextBlock++;
-    if (!object.lacks(block) || fetch(queue, regions.allocate(object, block))) {
+    if (!object.lacks(block) || fetch(queue, regions.allocateNext(object, block))) {
       return true;
     }
     object.nextBlock = block;
-    foundFull(queue, object.rank);
+    foundFull(queue, object.rank());
     return false;
   }
 
@@ -271,7 +280,7 @@ final class Filler {
   /** Finds room for a block that is being read, here or on another node. */
   private @Nullable Copy allocate(CachedObject object, int block) {
     int reads = object.reads[block];
-    Rank rank = object.rank;
+    Rank rank = object.rank();
     Queue queue = queueOf(object);
     if (admission.mayEvict(rank, reads)) {
       Copy copy = regions.allocateHot(object, block, reads);

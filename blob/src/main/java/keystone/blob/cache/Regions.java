@@ -3,10 +3,10 @@ package keystone.blob.cache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +29,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The cache's space: which file a block goes to, and which file goes when there is no room.
  *
- * <p>Each rank fills files of its own, so that they can give way, or empty, whole.
+ * <p>Blocks that will go together share a file, so that it can give way, or empty, whole. One that
+ * is left half dead wastes room, and once it is evicted its other blocks are fetched again. So a
+ * large object has files of its own. The rest go by rank, with those of small objects, which are
+ * soon replaced, apart from the ends and hot blocks of large ones.
  */
 final class Regions {
   private static final Logger LOG = LoggerFactory.getLogger(Regions.class);
@@ -37,8 +40,24 @@ final class Regions {
   private static final long MAX_REGION_BYTES = 1L << 30;
   private static final int PREFERRED_COUNT = 512;
 
-  /** Background copies leave this part free, or each new essential one would evict them again. */
-  private static final int SPARE_DIVISOR = 16;
+  /**
+   * An object is large if it fills this part of a file, so there are so many times more files at
+   * most.
+   */
+  private static final int LARGE_DIVISOR = 4;
+
+  /**
+   * Background copies leave this part free for each rank above theirs. Otherwise every partition
+   * that came would evict some, and every one that went would have them fetched again.
+   */
+  private static final int SPARE_DIVISOR = 32;
+
+  /** Which blocks share a file. */
+  sealed interface Group {
+    record Own(CachedObject object) implements Group {}
+
+    record Shared(Rank rank, boolean large) implements Group {}
+  }
 
   /** Work that waits for the disk. */
   interface DiskTask<T> {
@@ -52,9 +71,9 @@ final class Regions {
   private final LongConsumer onDeleted;
   private final int pagesPerRegion;
   private final long capacityPages;
-  private final List<Region> regions = new ArrayList<>();
+  private final Set<Region> regions = new LinkedHashSet<>();
 
-  private final Map<Rank, Region> filling = new EnumMap<>(Rank.class);
+  private final Map<Group, Region> filling = new HashMap<>();
 
   private volatile long usedPages;
   private CompletableFuture<Void> deletions = CompletableFuture.completedFuture(null);
@@ -106,22 +125,33 @@ final class Regions {
    * only what is mostly dead or ranks lower. Returns null if there is none.
    */
   @Nullable Copy allocate(CachedObject object, int block) {
-    Rank rank = object.rank;
-    long sparePages = rank == Rank.ESSENTIAL ? 0 : capacityPages / SPARE_DIVISOR;
-    return allocate(object, block, sparePages, victim -> yieldsTo(rank, victim));
+    return allocateInRoom(object, block, sharedFor(object));
+  }
+
+  /** The same for the next block of an object that is being copied from its start. */
+  @Nullable Copy allocateNext(CachedObject object, int block) {
+    return allocateInRoom(
+        object, block, isLarge(object) ? new Group.Own(object) : sharedFor(object));
+  }
+
+  private @Nullable Copy allocateInRoom(CachedObject object, int block, Group group) {
+    Rank rank = object.rank();
+    long sparePages = rank.ordinal() * capacityPages / SPARE_DIVISOR;
+    return allocate(object, block, group, sparePages, victim -> yieldsTo(rank, victim));
   }
 
   /** The same for a block with so many reads, which also evicts what is read far less. */
   @Nullable Copy allocateHot(CachedObject object, int block, int reads) {
-    Rank rank = object.rank;
+    Rank rank = object.rank();
     return allocate(
         object,
         block,
+        sharedFor(object),
         0,
         victim ->
             yieldsTo(rank, victim)
                 || (reads >= Admission.readsToEvict(victim.reads())
-                    && (rank == Rank.ESSENTIAL || victim.rank() != Rank.ESSENTIAL)));
+                    && (rank == Rank.ESSENTIAL || victim.rank != Rank.ESSENTIAL)));
   }
 
   /** The same for an object's end, which also evicts what is little read of its own rank. */
@@ -129,32 +159,44 @@ final class Regions {
     return allocate(
         object,
         block,
+        sharedFor(object),
         0,
         victim ->
-            yieldsTo(object.rank, victim)
-                || (victim.bestRank() == object.rank
+            yieldsTo(object.rank(), victim)
+                || (victim.bestRank == object.rank()
                     && victim.reads() < Admission.BLOCK_PAGES / 2));
   }
 
   /** What may never be read takes no file in which something better is left. */
   private static boolean yieldsTo(Rank rank, Worth victim) {
-    return victim.isBelow(rank) && (rank.isAbove(Rank.NEXT) || !victim.bestRank().isAbove(rank));
+    return victim.isBelow(rank) && (rank.isAbove(Rank.NEXT) || !victim.bestRank.isAbove(rank));
+  }
+
+  private boolean isLarge(CachedObject object) {
+    return object.sizeBytes / RegionFile.PAGE_BYTES >= pagesPerRegion / LARGE_DIVISOR;
+  }
+
+  private Group sharedFor(CachedObject object) {
+    return new Group.Shared(object.rank(), isLarge(object));
   }
 
   private @Nullable Copy allocate(
-      CachedObject object, int block, long sparePages, Predicate<Worth> mayGo) {
+      CachedObject object, int block, Group group, long sparePages, Predicate<Worth> mayGo) {
     RegionFile.Entry entry =
         new RegionFile.Entry(object.name, object.sizeBytes, block, object.lengthOf(block), 0);
     if (!makeRoom(entry.pages() + sparePages, mayGo)) {
       return null;
     }
-    Rank rank = object.rank;
-    Region region = filling.get(rank);
+    Region region = filling.get(group);
     if (region == null || region.usedPages + entry.pages() > pagesPerRegion) {
+      if (region != null) {
+        seal(region);
+      }
       long id = loop.random().nextLong();
       region = new Region(id, onDisk(() -> new RegionFile(id, disk.open(RegionFile.fileName(id)))));
       regions.add(region);
-      filling.put(rank, region);
+      filling.put(group, region);
+      region.takes = group;
     }
     Copy copy = new Copy(object, region, entry.at(region.usedPages));
     region.writesInFlight++;
@@ -164,16 +206,18 @@ final class Regions {
 
   /** Stops adding to a file that failed, or that has a hole which a restart could not cross. */
   void seal(Region region) {
-    filling.values().remove(region);
+    if (region.takes != null) {
+      filling.remove(region.takes);
+      region.takes = null;
+    }
   }
 
   /** Frees the files that hold nothing of use, and any that a lower capacity has no room for. */
   void freeUnused() {
-    for (Region region : List.copyOf(regions)) {
-      if (isIdle(region) && region.livePages == 0 && !filling.containsValue(region)) {
-        free(region);
-      }
-    }
+    regions.stream()
+        .filter(region -> region.livePages == 0 && isIdle(region) && !isOpenToAll(region))
+        .toList()
+        .forEach(this::free);
     if (usedPages > capacityPages) {
       evict(victims(_ -> true), 0);
     }
@@ -184,7 +228,7 @@ final class Regions {
    * in use, whatever became of earlier tries. Call it on a fiber of the loop.
    */
   void scrub() {
-    filling.clear();
+    regions.forEach(this::seal);
     for (Region region : List.copyOf(regions)) {
       while (!isIdle(region)) {
         Fiber.sleep(TimeUnit.MILLISECONDS.toNanos(10));
@@ -256,8 +300,9 @@ final class Regions {
         .map(Region::worth)
         .filter(mayGo)
         .sorted(
-            Comparator.comparing(Worth::rank, Comparator.nullsFirst(Comparator.reverseOrder()))
-                .thenComparing(victim -> filling.containsValue(victim.region()))
+            Comparator.comparing(
+                    (Worth victim) -> victim.rank, Comparator.nullsFirst(Comparator.reverseOrder()))
+                .thenComparing(victim -> isOpenToAll(victim.region()))
                 .thenComparingInt(Worth::reads))
         .toList();
   }
@@ -313,6 +358,10 @@ final class Regions {
     region.usedPages += pages;
     long total = usedPages + pages;
     usedPages = total;
+  }
+
+  private static boolean isOpenToAll(Region region) {
+    return region.takes instanceof Group.Shared;
   }
 
   private static boolean isIdle(Region region) {

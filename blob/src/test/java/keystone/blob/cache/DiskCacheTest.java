@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +62,24 @@ class DiskCacheTest {
     await(keep("a", 64 * DiskCache.BLOCK_BYTES));
 
     assertThat(link.gets).isLessThanOrEqualTo(32);
+  }
+
+  @Test
+  void aJobsReadDoesNotQueueBehindAFill() {
+    BlobScheduler scheduler = new BlobScheduler(link, process);
+    cache = new DiskCache(scheduler, simulation.newDisk(), 32 * MIB, process, process);
+    create("other", 1000);
+    keep("a", 20 * MIB);
+    for (int i = 0; i < 50; i++) {
+      scheduler.get("other", 0, 10, new Urgency(Priority.LOOKUP, 1000));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    long before = cache.cachedBytes("a");
+
+    await(cache.get("other", 0, 1000, Urgency.BACKGROUND));
+
+    assertThat(cache.cachedBytes("a") - before).isLessThanOrEqualTo(2 * DiskCache.BLOCK_BYTES);
+    assertThat(before).isLessThan(10 * MIB);
   }
 
   @Test
@@ -250,6 +269,50 @@ class DiskCacheTest {
     assertThat(cache.hasCopy("next", 40L * DiskCache.BLOCK_BYTES, 6 * DiskCache.BLOCK_BYTES))
         .isTrue();
     assertThat(cache.cachedBytes("served")).isEqualTo(5 * MIB);
+  }
+
+  @Test
+  void blocksThatAnotherNodeHasReadByChanceGoInNoOtherOrder() {
+    create("a", 4 * MIB);
+    link.failure = Kind.UNAVAILABLE;
+    cache.keep("a", 4 * MIB, Rank.SERVED);
+    simulation.runFor(Duration.ofSeconds(1));
+    link.failure = null;
+    char[] reads = new char[Math.ceilDiv(4 * MIB, DiskCache.BLOCK_BYTES)];
+    Arrays.fill(reads, 8, reads.length, (char) 1);
+
+    cache.expectReads(Map.of("a", reads));
+    simulation.runUntil(() -> cache.cachedBytes("a") > 0, Duration.ofSeconds(5));
+
+    assertThat(cache.hasCopy("a", 0, 1)).isTrue();
+  }
+
+  @Test
+  void partitionsThatComeAndGoCostAFullCacheOnlyTheirOwnBytes() {
+    int objectBytes = 700_000;
+    restart(32 * MIB);
+    List<String> served = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      served.add("served" + i);
+      keep(served.getLast(), objectBytes);
+      create("next" + i, objectBytes);
+      cache.keep("next" + i, objectBytes, Rank.NEXT);
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+    link.bytes = 0;
+
+    for (int move = 0; move < 40; move++) {
+      served.add("moved" + move);
+      cache.put("small" + move, ByteBuffer.allocate(10_000), Priority.BACKGROUND);
+      await(keep(served.getLast(), objectBytes));
+      cache.forget(served.remove(simulation.random().nextInt(served.size())));
+      cache.forget("small" + move);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(link.bytes).isLessThan(42L * objectBytes);
+    assertThat(served).allMatch(name -> cache.cachedBytes(name) == objectBytes);
+    assertThat(cache.usedBytes()).isGreaterThan(28 * MIB);
   }
 
   private void readAtRandom(String name, int from, int spanBytes, int count) {
