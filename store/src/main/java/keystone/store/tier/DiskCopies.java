@@ -30,6 +30,14 @@ final class DiskCopies {
     return !object.heat.isStandby() || isEssential(object);
   }
 
+  /**
+   * Nothing reads an index while it is built, and merges soon replace most other index files. So a
+   * standby copies one only once it has lasted, or the primary has said that it is being read.
+   */
+  static boolean canWait(StoredObject object) {
+    return !(object instanceof Segment) && object.heat.isStandby() && object.diskCopy == null;
+  }
+
   /** Asks for a copy. The future completes once no more of an awaited one can be had. */
   CompletableFuture<Void> keep(StoredObject object) {
     Rank rank = rankOf(object);

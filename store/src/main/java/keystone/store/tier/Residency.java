@@ -99,7 +99,7 @@ final class Residency {
         object.heat.isStandby() && !lacksSummary(object)
             ? CompletableFuture.completedFuture(null)
             : loader.open(object, written, Urgency.DURABILITY);
-    if (object.slabs() != null) {
+    if (object.slabs() != null || DiskCopies.canWait(object)) {
       return opened;
     }
     CompletableFuture<Void> onDisk = disk.keep(object);
@@ -222,7 +222,7 @@ final class Residency {
     if (object.loading) {
       return;
     }
-    if (object.slabs() == null
+    if ((object.slabs() == null && !DiskCopies.canWait(object))
         || needsDiskAtOnce(object)
         || object.diskCopy != null
         || takesTurnForDisk(object)) {
@@ -248,10 +248,10 @@ final class Residency {
   }
 
   /** Objects that were loaded together, or put off together, are copied in different seconds. */
-  private static boolean takesTurnForDisk(StoredObject resident) {
+  private static boolean takesTurnForDisk(StoredObject object) {
     int period = SETTLED_ROUNDS / 2;
-    return ++resident.residentRounds > period
-        && resident.residentRounds % period == resident.number % period;
+    return ++object.roundsWithoutCopy > period
+        && object.roundsWithoutCopy % period == object.number % period;
   }
 
   /** Foresees the next plan, which corrects any wrong guess. */

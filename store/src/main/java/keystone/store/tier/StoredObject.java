@@ -62,7 +62,7 @@ public abstract class StoredObject {
   /** What the last plan made of it, or null before the first. */
   ResidencyPlan.@Nullable Choice planned;
 
-  int residentRounds;
+  int roundsWithoutCopy;
 
   volatile boolean dropped;
 
