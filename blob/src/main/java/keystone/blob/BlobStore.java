@@ -54,6 +54,14 @@ public interface BlobStore extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether this name's server is the one at which the caller's small objects are gathering for a
+   * moment, so that they share the requests that confirm them (B7). One name in so many is.
+   */
+  default boolean gathers(String name) {
+    return !avoids(name);
+  }
+
   /** The store beneath any cache and scheduler, which shows what the bucket itself holds. */
   default BlobStore origin() {
     return this;

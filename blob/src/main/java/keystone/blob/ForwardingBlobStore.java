@@ -44,6 +44,11 @@ public class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public boolean gathers(String name) {
+    return below.gathers(name);
+  }
+
+  @Override
   public BlobStore origin() {
     return below.origin();
   }

@@ -29,7 +29,7 @@ final class ManyEndpoints extends Origin {
   private final Loop loop;
   private final int count;
 
-  private ManyEndpoints(BlobStore store, Loop loop, int count) {
+  ManyEndpoints(BlobStore store, Loop loop, int count) {
     super(store);
     this.loop = loop;
     this.count = count;

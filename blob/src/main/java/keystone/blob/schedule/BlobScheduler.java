@@ -14,6 +14,7 @@ import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gate that all of a node's blob traffic passes. It shares and merges reads, hedges slow ones,
@@ -26,6 +27,10 @@ import keystone.runtime.Loop;
  * <p>Any thread may call. The work, and the completion of reads and writes, is on the given loop.
  */
 public final class BlobScheduler implements BlobStore {
+  private static final long GATHERING_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private record Gathering(int endpoint, long untilNanos) {}
+
   private final BlobStore store;
   private final Loop loop;
   private final BlobCounts counts = new BlobCounts();
@@ -34,6 +39,8 @@ public final class BlobScheduler implements BlobStore {
 
   /** A listing waits for every endpoint. */
   private final Dispatcher listings;
+
+  private volatile @Nullable Gathering gathering;
 
   public BlobScheduler(BlobStore store, Loop loop) {
     this(store, loop, true);
@@ -116,6 +123,18 @@ public final class BlobScheduler implements BlobStore {
   @Override
   public boolean avoids(String name) {
     return silent.isSilent(endpointOf(name));
+  }
+
+  /** Names are random, so the first that is asked about chooses the next server. */
+  @Override
+  public boolean gathers(String name) {
+    Gathering at = gathering;
+    long nowNanos = loop.nowNanos();
+    if (at == null || nowNanos - at.untilNanos > 0 || silent.isSilent(at.endpoint)) {
+      at = new Gathering(endpointOf(name), nowNanos + GATHERING_NANOS);
+      gathering = at;
+    }
+    return at.endpoint == endpointOf(name) && !avoids(name);
   }
 
   @Override

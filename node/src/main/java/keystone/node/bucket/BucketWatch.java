@@ -60,6 +60,11 @@ public final class BucketWatch {
   private record Parts(
       BucketLease lease, NewestObjects newest, LeaseRenewer renewer, BarrierSweep sweep) {}
 
+  /** Shows that uploads have reached the cluster's bucket. */
+  public interface Confirmer {
+    CompletableFuture<Void> confirm(List<String> names);
+  }
+
   private final NodeParts node;
   private final Loop loop;
   private final NodeAgent agent;
@@ -194,14 +199,16 @@ public final class BucketWatch {
 
   /**
    * Follows a job, and succeeds once its objects are known to be in the cluster's bucket (B7, B8).
+   *
+   * @param confirm is {@link #confirm}, or leads to it
    */
   public CompletableFuture<ManifestEdit> confirmJob(
-      int partition, CompletableFuture<ManifestEdit> job) {
+      int partition, CompletableFuture<ManifestEdit> job, Confirmer confirm) {
     uploads.jobStarted();
     return job.whenCompleteAsync(
             (edit, failure) -> uploads.jobEnded(failure == null && !edit.objectNames().isEmpty()),
             loop)
-        .thenCompose(edit -> confirmUploads(partition, edit).thenApply(_ -> edit));
+        .thenCompose(edit -> confirmUploads(partition, edit, confirm).thenApply(_ -> edit));
   }
 
   /** The same for objects that no manifest's segments name. */
@@ -209,8 +216,10 @@ public final class BucketWatch {
     return parts().lease.confirm(names);
   }
 
-  private CompletableFuture<Void> confirmUploads(int partition, ManifestEdit edit) {
-    return confirm(edit.uploads())
+  private CompletableFuture<Void> confirmUploads(
+      int partition, ManifestEdit edit, Confirmer confirmer) {
+    return confirmer
+        .confirm(edit.uploads())
         .thenRun(
             () -> edit.objectNames().forEach(name -> parts().newest.uploaded(partition, name)));
   }

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import keystone.node.bucket.BucketWatch;
+import keystone.node.bucket.BucketWatch.Confirmer;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
 import keystone.store.job.JobKind;
@@ -39,22 +41,36 @@ final class JobRunner {
     lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
   }
 
+  /** For jobs whose uploads may wait for one another while more are expected. */
+  Confirmer sharedProof(BooleanSupplier expectsMore) {
+    return new SharedProof(node.loop(), bucket::confirm, expectsMore);
+  }
+
   /** The job is given the prefix of its objects' names. */
   void run(
       Term term,
       JobKind kind,
       Function<String, CompletableFuture<ManifestEdit>> job,
       Runnable ended) {
+    run(term, kind, bucket::confirm, job, ended);
+  }
+
+  void run(
+      Term term,
+      JobKind kind,
+      Confirmer confirmer,
+      Function<String, CompletableFuture<ManifestEdit>> job,
+      Runnable ended) {
     Primary primary = term.primary;
-    if (!term.hasRunJobs && primary.term() > 1) {
+    if (term.owesSweep) {
+      term.owesSweep = false;
       sweeps.later(primary);
     }
-    term.hasRunJobs = true;
     long number = running.start();
     long nonce = node.loop().random().nextLong();
     String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
     bucket
-        .confirmJob(primary.partition(), job.apply(prefix))
+        .confirmJob(primary.partition(), job.apply(prefix), confirmer)
         .whenComplete((edit, failure) ->
             node.loop()
                 .execute(() -> {

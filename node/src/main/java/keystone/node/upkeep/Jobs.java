@@ -197,7 +197,7 @@ public final class Jobs {
     startFlushes(toFlush, flushes, flushingBytes);
     primaries.setFlushesStalled(stalled);
     sweeps.tick();
-    queues.forEach(queue -> queue.offer(ready));
+    queues.forEach(queue -> queue.offer(ready, led));
   }
 
   private int[] dueTerms(long now) {
@@ -254,15 +254,19 @@ public final class Jobs {
     Primary primary = primaries.get(partition);
     Term known = terms[partition];
     if (primary == null || known == null || !known.primary.equals(primary)) {
-      terms[partition] = primary == null ? null : new Term(primary, basis, now);
+      terms[partition] = primary == null ? null : begin(primary, now);
       if (known != null) {
         sweeps.termEnded(known.primary);
       }
-      if (primary != null) {
-        sweeps.termBegan(primary);
-      }
     }
     return terms[partition];
+  }
+
+  private Term begin(Primary primary, long now) {
+    Term term = new Term(primary, basis, now);
+    term.owesSweep = !sweeps.wasHandedOver(primary);
+    sweeps.termBegan(primary);
+    return term;
   }
 
   private static int logBytes(Term term) {

@@ -1,6 +1,11 @@
 package keystone.node.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
 import keystone.model.catalog.Catalog;
+import keystone.store.job.JobKind;
 import keystone.store.job.JobPlanner;
 
 /**
@@ -10,22 +15,32 @@ import keystone.store.job.JobPlanner;
  */
 final class PlanBasis {
   private volatile Catalog catalog = Catalog.EMPTY;
-  private Catalog forPlans = JobPlanner.basisOf(Catalog.EMPTY);
+  private final Map<JobKind, Part> parts = new EnumMap<>(JobKind.class);
   private long serial;
+
+  private record Part(Catalog catalog, long sinceSerial) {}
+
+  PlanBasis() {
+    planAgain();
+  }
 
   void follow(Catalog latest) {
     if (latest.version() != catalog.version()) {
       catalog = latest;
-      Catalog next = JobPlanner.basisOf(latest);
-      if (!next.equals(forPlans)) {
-        forPlans = next;
-        planAgain();
+      for (JobKind kind : JobKind.BACKGROUND) {
+        if (!JobPlanner.basisOf(kind, latest).equals(forPlans(kind))) {
+          planAgain(kind);
+        }
       }
     }
   }
 
   void planAgain() {
-    serial++;
+    JobKind.BACKGROUND.forEach(this::planAgain);
+  }
+
+  private void planAgain(JobKind kind) {
+    parts.put(kind, new Part(JobPlanner.basisOf(kind, catalog), ++serial));
   }
 
   /** It rises whenever any job may have become due. */
@@ -33,12 +48,17 @@ final class PlanBasis {
     return serial;
   }
 
+  /** Whether one of this kind may have, since it was that. */
+  boolean hasChanged(JobKind kind, long earlierSerial) {
+    return requireNonNull(parts.get(kind)).sinceSerial > earlierSerial;
+  }
+
   /** The whole of it, for running jobs. */
   Catalog catalog() {
     return catalog;
   }
 
-  Catalog forPlans() {
-    return forPlans;
+  Catalog forPlans(JobKind kind) {
+    return requireNonNull(parts.get(kind)).catalog;
   }
 }

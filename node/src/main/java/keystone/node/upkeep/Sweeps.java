@@ -1,6 +1,7 @@
 package keystone.node.upkeep;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,10 @@ import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Placement;
 import keystone.wire.history.HistoryBounds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists partitions' folders, and deletes what a crash, a deposed primary or a failed job has left
@@ -32,6 +36,10 @@ final class Sweeps {
   /** In the order of their ends. */
   private final SequencedMap<Primary, YoungTerm> youngTerms = new LinkedHashMap<>();
 
+  /** The partitions that this node's last process may have led, and that this one has not yet. */
+  private final BitSet heldAtStart = new BitSet();
+
+  private @Nullable ClusterImage lastImage;
   private int ownerEpoch;
   private long firstJobOfOwnerEpoch;
 
@@ -58,6 +66,7 @@ final class Sweeps {
     this.agent = agent;
     this.garbage = garbage;
     this.jobs = jobs;
+    node.replicas().all().forEach(replica -> heldAtStart.set(replica.partition()));
   }
 
   HistoryBounds bounds() {
@@ -78,6 +87,20 @@ final class Sweeps {
   void later(Primary primary) {
     unhurried.add(
         new Due(primary, node.loop().nowNanos() + node.settings().deletionGrace().toNanos()));
+  }
+
+  /**
+   * Whether the term is the first, or has just followed that of a process which still runs, and so
+   * deletes its own garbage. A listing asks every endpoint, so moves must not each bring one.
+   */
+  boolean wasHandedOver(Primary primary) {
+    boolean followsRestart = heldAtStart.get(primary.partition());
+    heldAtStart.clear(primary.partition());
+    if (primary.term() == 1 || followsRestart || lastImage == null) {
+      return primary.term() == 1;
+    }
+    Placement before = lastImage.placement(primary.partition());
+    return before.term() < primary.term() && agent.image().isAlive(before.primary());
   }
 
   /** Has the partition swept once no upload of an earlier primary can arrive any more. */
@@ -106,6 +129,7 @@ final class Sweeps {
   }
 
   void tick() {
+    lastImage = agent.image();
     while (!youngTerms.isEmpty()
         && node.loop().nowNanos() - youngTerms.firstEntry().getValue().endNanos > 0) {
       Map.Entry<Primary, YoungTerm> over = youngTerms.pollFirstEntry();

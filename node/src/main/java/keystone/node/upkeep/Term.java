@@ -27,7 +27,8 @@ final class Term implements JobOwner {
 
   final Primary primary;
   private final long startNanos;
-  boolean hasRunJobs;
+  // Its predecessor's process is gone, with its queue of garbage.
+  boolean owesSweep;
   boolean flushing;
 
   // Since a flush was first due or begun, with none logged since.
@@ -47,6 +48,9 @@ final class Term implements JobOwner {
 
   /** The kinds that were found not to be due, under this manifest and catalog. */
   final Set<JobKind> settled = EnumSet.noneOf(JobKind.class);
+
+  /** Its index job was found to build nothing, likewise, and waits for its turn. */
+  boolean onlyDropsFiles;
 
   private @Nullable Manifest settledManifest;
   private long settledSerial;
@@ -70,7 +74,9 @@ final class Term implements JobOwner {
   /** Catches up with its copy and the catalog. Call it first, whenever the term is due. */
   void review(long nowNanos) {
     if (!isPlannedOnLatest()) {
-      settled.clear();
+      boolean hasNewManifest = !data().manifest().equals(settledManifest);
+      settled.removeIf(kind -> hasNewManifest || basis.hasChanged(kind, settledSerial));
+      onlyDropsFiles = false;
       settledManifest = data().manifest();
       settledSerial = basis.serial();
     }
@@ -107,8 +113,8 @@ final class Term implements JobOwner {
     return primary.hasCommitsThrough(Long.MAX_VALUE);
   }
 
-  Catalog catalogForPlans() {
-    return basis.forPlans();
+  Catalog catalogForPlans(JobKind kind) {
+    return basis.forPlans(kind);
   }
 
   @Override

@@ -145,7 +145,7 @@ public final class JobContext {
     String name;
     do {
       name = namePrefix + "-" + namesUsed++ + suffix;
-    } while (tiers.blobs().avoids(name));
+    } while (kind == JobKind.INDEX ? !tiers.blobs().gathers(name) : tiers.blobs().avoids(name));
     sinks.add(new BlobSink(tiers.blobs(), name, priority, Fiber::await));
     return sinks.getLast();
   }

@@ -1,6 +1,7 @@
 package keystone.store.job;
 
 import java.util.List;
+import keystone.model.catalog.Catalog;
 import keystone.store.partition.Layer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,13 @@ public record JobPlan(JobKind kind, List<Layer> inputs, @Nullable MergePlan merg
   /** Whether it would begin a large merge that only spares reads some segments, and so can wait. */
   public boolean beginsLargeMerge() {
     return kind == JobKind.LARGE_MERGE && merge != null && merge.progress() == null;
+  }
+
+  /** Whether all that it would do is remove the files of dropped indexes, which can wait. */
+  public boolean onlyDropsFiles(Catalog catalog) {
+    return kind == JobKind.INDEX
+        && merge == null
+        && inputs.stream().allMatch(layer -> SegmentIndexer.hasAllFiles(layer.ref(), catalog));
   }
 
   /** A manifest has room for the progress of only one such merge. */

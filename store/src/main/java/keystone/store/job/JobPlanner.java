@@ -38,10 +38,10 @@ public final class JobPlanner {
   }
 
   /**
-   * All of a catalog that plans depend on. New names, fences, users and an index's progress leave
-   * it equal.
+   * All of a catalog that plans of a kind depend on. New names, fences, users and an index's
+   * progress leave it equal.
    */
-  public static Catalog basisOf(Catalog catalog) {
+  public static Catalog basisOf(JobKind kind, Catalog catalog) {
     return Catalog.ofSchema(
         0,
         Tokens.EMPTY,
@@ -49,7 +49,9 @@ public final class JobPlanner {
         Tokens.EMPTY,
         List.of(),
         catalog.timeProperties(),
-        catalog.indexes().stream().map(index -> index.withProgress(0)).toList(),
+        kind == JobKind.INDEX
+            ? catalog.indexes().stream().map(index -> index.withProgress(0)).toList()
+            : List.of(),
         List.of());
   }
 
