@@ -255,7 +255,7 @@ final class Filler {
     int block = object.nextBlock;
     if (block == object.blocks()) {
       queue.incomplete.remove(object);
-      settleIfWhole(object);
+      settleIfPassed(object);
       return true;
     }
     object.nextBlock++;
@@ -340,7 +340,12 @@ final class Filler {
       failed(queue, object, BlobException.of(failure));
     } else if (!object.forgotten) {
       object.add(copy);
-      settleIfWhole(object);
+      // A job waits for what it has just written, and the queue may be busy with hot blocks.
+      if (object.arriving.isEmpty() && object.cachedBytes() == object.sizeBytes) {
+        remove(object);
+      } else {
+        settleIfPassed(object);
+      }
     }
     if (copy.region().livePages == 0) {
       regions.freeUnused();
@@ -367,7 +372,7 @@ final class Filler {
     }
   }
 
-  private void settleIfWhole(CachedObject object) {
+  private void settleIfPassed(CachedObject object) {
     if (object.arriving.isEmpty() && !queueOf(object).incomplete.contains(object)) {
       settle(object);
     }

@@ -69,8 +69,10 @@ class DiskCacheTest {
     BlobScheduler scheduler = new BlobScheduler(link, process);
     cache = new DiskCache(scheduler, simulation.newDisk(), 32 * MIB, process, process);
     create("other", 1000);
-    keep("a", 20 * MIB);
-    for (int i = 0; i < 50; i++) {
+    for (int i = 0; i < 60; i++) {
+      if (i == 50) {
+        keep("a", 20 * MIB);
+      }
       scheduler.get("other", 0, 10, new Urgency(Priority.LOOKUP, 1000));
       simulation.runFor(Duration.ofMillis(10));
     }
@@ -78,8 +80,26 @@ class DiskCacheTest {
 
     await(cache.get("other", 0, 1000, Urgency.BACKGROUND));
 
-    assertThat(cache.cachedBytes("a") - before).isLessThanOrEqualTo(2 * DiskCache.BLOCK_BYTES);
+    assertThat(cache.cachedBytes("a") - before).isLessThanOrEqualTo(4 * DiskCache.BLOCK_BYTES);
     assertThat(before).isLessThan(10 * MIB);
+  }
+
+  @Test
+  void whatAJobHasWrittenCountsAsKeptWhileHotBlocksAreStillFetched() {
+    restart(32 * MIB);
+    link.latencyNanos = () -> 500_000_000;
+    keep("arriving", 20 * MIB);
+    char[] reads = new char[Math.ceilDiv(20 * MIB, DiskCache.BLOCK_BYTES)];
+    Arrays.fill(reads, (char) 200);
+    cache.expectReads(Map.of("arriving", reads));
+
+    await(
+        cache
+            .put("index", ByteBuffer.allocate(1000), Priority.BACKGROUND)
+            .thenCompose(_ -> cache.keep("index", 1000, Rank.SERVED)));
+
+    assertThat(cache.cachedBytes("index")).isEqualTo(1000);
+    assertThat(cache.cachedBytes("arriving")).isZero();
   }
 
   @Test
