@@ -19,6 +19,7 @@ import keystone.cli.local.RehearseCommand;
 import keystone.cli.local.StatusCommand;
 import keystone.cli.local.UpCommand;
 import keystone.cli.role.BlobCommand;
+import keystone.cli.role.CompilerSchedule;
 import keystone.cli.role.DirectoryCommand;
 import keystone.cli.role.ProxyCommand;
 import keystone.cli.role.StorageCommand;
@@ -79,6 +80,7 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    CompilerSchedule.begin(args.length == 0 ? "" : args[0]);
     ActiveLevel.OF_THIS_PROCESS.onRefusal(Main::endAsRefused);
     HostNames.shortenCaching();
     Main main = new Main();

@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;
 import java.net.URL;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import jdk.internal.access.SharedSecrets;
 import jdk.internal.reflect.ConstantPool;
 
@@ -72,21 +72,20 @@ final class Preloading {
 
   private static List<String> classesIn(Path module) throws IOException {
     if (Files.isDirectory(module)) {
-      return classesUnder(module);
+      try (Stream<Path> files = Files.walk(module)) {
+        return classesAmong(files.map(file -> module.relativize(file).toString()));
+      }
     }
-    try (FileSystem jar = FileSystems.newFileSystem(module)) {
-      return classesUnder(jar.getPath("/"));
+    try (ZipFile jar = new ZipFile(module.toFile())) {
+      return classesAmong(jar.stream().map(ZipEntry::getName));
     }
   }
 
-  private static List<String> classesUnder(Path root) throws IOException {
-    try (Stream<Path> files = Files.walk(root)) {
-      return files
-          .map(file -> root.relativize(file).toString())
-          .filter(file -> file.endsWith(SUFFIX))
-          .map(file -> file.substring(0, file.length() - SUFFIX.length()).replace('/', '.'))
-          .filter(name -> ON_DEMAND.stream().noneMatch(name::startsWith))
-          .toList();
-    }
+  private static List<String> classesAmong(Stream<String> files) {
+    return files
+        .filter(file -> file.endsWith(SUFFIX))
+        .map(file -> file.substring(0, file.length() - SUFFIX.length()).replace('/', '.'))
+        .filter(name -> ON_DEMAND.stream().noneMatch(name::startsWith))
+        .toList();
   }
 }
