@@ -51,7 +51,8 @@ public final class Admission implements Receiver {
   private static final long PROBE_NANOS = MILLISECONDS.toNanos(50);
   private static final long REFETCH_NANOS = MILLISECONDS.toNanos(500);
   private static final long PROBE_LIFE_NANOS = MILLISECONDS.toNanos(300);
-  private static final int PROBES_BETWEEN_WARNINGS = 200;
+  private static final int QUICK_PROBES = 20;
+  private static final int PROBES_BETWEEN_WARNINGS = 80;
 
   /** Where a member is. It neither votes nor acknowledges until it runs. */
   public enum Phase {
@@ -203,7 +204,9 @@ public final class Admission implements Receiver {
     }
     Probe probe = new Probe(nonce, self, phase, phase == Phase.WAITING ? objection() : null);
     others.values().forEach(other -> other.send(probe));
-    loop.schedule(PROBE_NANOS, () -> probe(forNonce, count + 1));
+    // A long wait is for others to start, which probes would only delay.
+    long gapNanos = count > QUICK_PROBES ? PROBE_LIFE_NANOS / 2 : PROBE_NANOS;
+    loop.schedule(gapNanos, () -> probe(forNonce, count + 1));
     advance();
     if (count % PROBES_BETWEEN_WARNINGS == 0 && standstill != null) {
       LOG.warn("The directory does not serve: {}", standstill.reason());

@@ -185,10 +185,19 @@ final class WalFile {
       return view.getLong(position + FRAME_HEADER_BYTES);
     }
 
+    /** It runs before anything is compiled, so it passes over most words without a call. */
     boolean hasFrameAfter(int position) {
-      for (int at = position + ALIGNMENT_BYTES; at < view.limit(); at += ALIGNMENT_BYTES) {
-        if (frameBytesAt(at) > 0) {
-          return true;
+      long[] words = new long[Math.min(IO_BYTES, view.limit()) / Long.BYTES];
+      for (int from = position + ALIGNMENT_BYTES; from < view.limit(); from += IO_BYTES) {
+        int count = Math.min(IO_BYTES, view.limit() - from) / Long.BYTES;
+        view.slice(from, count * Long.BYTES)
+            .order(view.order())
+            .asLongBuffer()
+            .get(words, 0, count);
+        for (int i = 0, at = from; i < count; i++, at += Long.BYTES) {
+          if ((words[i] & 1) != 0 && words[i] == mark(salt, at) && hasPayloadAt(at)) {
+            return true;
+          }
         }
       }
       return false;
