@@ -144,7 +144,7 @@ final class TeamTurns {
     return team.coldBytes < MAX_COLD_BYTES || isAlone(nowNanos);
   }
 
-  private boolean isAlone(long nowNanos) {
+  boolean isAlone(long nowNanos) {
     return nowNanos - rivalSeenNanos >= ALONE_AFTER_NANOS;
   }
 

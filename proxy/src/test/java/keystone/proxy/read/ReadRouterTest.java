@@ -288,6 +288,19 @@ class ReadRouterTest {
   }
 
   @Test
+  void aReadThatWaitsForANodesCoreIsNeitherColdNorRepeated() {
+    Cluster cluster = new Cluster(1, 3);
+    for (ScriptedReplica replica : cluster.replicas) {
+      replica.delayNanos = MILLISECONDS.toNanos(120);
+      replica.queues = true;
+      replica.process.level().hear(Level.NEWEST);
+    }
+    cluster.readAndCheck(4);
+    assertThat(cluster.router.counts().hedged()).isZero();
+    assertThat(cluster.coldReads).isZero();
+  }
+
+  @Test
   void aRefusedHedgeDoesNotEndTheSlowReadThatItStoodInFor() {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.refuses = _ -> true);

@@ -35,6 +35,7 @@ final class ScriptedReplica implements Receiver {
   LongPredicate isDelayed = _ -> true;
   boolean resident = true;
   boolean busy;
+  boolean queues;
   boolean deafAtReadAddress;
   int readsAtReadAddress;
   final List<Long> askedKeys = new ArrayList<>();
@@ -70,7 +71,7 @@ final class ScriptedReplica implements Receiver {
               .mapToLong(read.input().vertices()::key)
               .anyMatch(isDelayed);
       if (delayed && delayNanos > 0) {
-        from.send(new SetAside(read.requestId(), resident));
+        from.send(new SetAside(read.requestId(), resident, queues));
       }
       process.schedule(
           delayed ? delayNanos : 0,

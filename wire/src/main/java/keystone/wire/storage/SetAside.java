@@ -2,6 +2,7 @@ package keystone.wire.storage;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Message;
 
 /**
@@ -9,10 +10,13 @@ import keystone.wire.Message;
  * answer at once, and a proxy can tell a cold read from a late node (R9).
  *
  * @param resident as in {@link ReadReply}
+ * @param queued from {@link Level#THIRD} on, whether it waits only for the node's core. If it then
+ *     misses, a second notice says so
  */
-public record SetAside(long requestId, boolean resident) implements Message {
+public record SetAside(long requestId, boolean resident, boolean queued) implements Message {
   public static SetAside read(ByteReader in) {
-    return new SetAside(in.readVarLong(), in.readBoolean());
+    return new SetAside(
+        in.readVarLong(), in.readBoolean(), in.has(Level.THIRD) && in.readBoolean());
   }
 
   @Override
@@ -24,5 +28,8 @@ public record SetAside(long requestId, boolean resident) implements Message {
   public void write(ByteWriter out) {
     out.writeVarLong(requestId);
     out.writeBoolean(resident);
+    if (out.has(Level.THIRD)) {
+      out.writeBoolean(queued);
+    }
   }
 }
