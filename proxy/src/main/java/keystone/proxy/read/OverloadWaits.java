@@ -23,13 +23,15 @@ final class OverloadWaits {
    */
   static final long OLD_NANOS = MILLISECONDS.toNanos(1000);
 
-  private static final int MAX_WAITS_AT_ONCE = 32;
+  /** More than this, within the time of a wait, are an overload. */
+  private static final int FEW = 32;
 
-  private final Queue<Long> beganNanos = new ArrayDeque<>();
+  /** When the latest were shed, whether or not they then waited. */
+  private final Queue<Long> shedNanos = new ArrayDeque<>();
 
-  /** Whether a read that has been shed may begin a wait. */
+  /** Whether a read that has been shed may begin a wait. In an overload none may. */
   boolean admit(long nowNanos) {
-    beganNanos.removeIf(began -> nowNanos - began >= WAIT_NANOS);
-    return beganNanos.size() < MAX_WAITS_AT_ONCE && beganNanos.add(nowNanos);
+    shedNanos.add(nowNanos);
+    return shedNanos.size() <= FEW || nowNanos - shedNanos.remove() >= WAIT_NANOS;
   }
 }
