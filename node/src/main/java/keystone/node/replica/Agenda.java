@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The chore gives a function that says when a partition is next due, and changes nothing. That
  * alone puts a partition to sleep. It is asked again after every change of the partition's copy,
- * role or placement, and when the time that it gave has come. Whatever else it reads must go to
- * {@link #dependOn} or {@link #wake}, which {@link Agendas#checkSleepers} enforces in tests.
+ * role or placement, unless it has been added as ignoring writes, and when the time that it gave
+ * has come. Whatever else it reads must go to {@link #dependOn} or {@link #wake}, which {@link
+ * Agendas#checkSleepers} enforces in tests.
  *
  * <p>The clock is the chore's own: nanoseconds, ticks or versions. Call it on the node's loop only.
  */

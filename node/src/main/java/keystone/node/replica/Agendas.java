@@ -14,7 +14,9 @@ import java.util.function.IntToLongFunction;
 public final class Agendas {
   private final Replicas replicas;
   private final List<Agenda> agendas = new ArrayList<>();
+  private final List<Agenda> followingWrites = new ArrayList<>();
   private final BitSet changed = new BitSet();
+  private final BitSet written = new BitSet();
   private final Queue<Replica> read = new ConcurrentLinkedQueue<>();
   private boolean checks;
   private long looks;
@@ -25,6 +27,15 @@ public final class Agendas {
 
   /** Makes one on which every copy is awake. The function is as {@link Agenda} describes. */
   public Agenda add(String chore, IntToLongFunction dueAt) {
+    followingWrites.add(addIgnoringWrites(chore, dueAt));
+    return followingWrites.getLast();
+  }
+
+  /**
+   * The same for a function that goes only by a partition's placement, role and manifests. Most
+   * changes are writes, and each look at a partition misses the processor's caches.
+   */
+  public Agenda addIgnoringWrites(String chore, IntToLongFunction dueAt) {
     Agenda agenda = new Agenda(this, chore, dueAt);
     agenda.wake(held());
     agendas.add(agenda);
@@ -33,6 +44,11 @@ public final class Agendas {
 
   public void changed(int partition) {
     changed.set(partition);
+  }
+
+  /** Says that its log has grown, or has been applied or replicated further, with no manifest. */
+  void written(int partition) {
+    written.set(partition);
   }
 
   /** From now on, each agenda also walks all partitions, and throws if one with work sleeps. */
@@ -53,11 +69,15 @@ public final class Agendas {
   void deliver() {
     for (Replica replica = read.poll(); replica != null; replica = read.poll()) {
       replica.readsDelivered();
-      changed(replica.partition());
+      written(replica.partition());
     }
     if (!changed.isEmpty()) {
       agendas.forEach(agenda -> agenda.wake(changed));
       changed.clear();
+    }
+    if (!written.isEmpty()) {
+      followingWrites.forEach(agenda -> agenda.wake(written));
+      written.clear();
     }
   }
 

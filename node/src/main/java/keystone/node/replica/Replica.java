@@ -196,7 +196,7 @@ public final class Replica {
 
   /** Says that the copy's records through an index are on every in-sync replica. */
   public void noteReplicated(long index) {
-    node.agendas().changed(partition);
+    node.agendas().written(partition);
     if (heldCopy().noteReplicated(index)) {
       node.installable(this);
     }
@@ -325,6 +325,7 @@ public final class Replica {
       node.entries().seal(partition, manifest.index(), manifest.manifest().version());
     }
     account();
+    node.changed(this);
   }
 
   /** Writes the whole log again, so that older files are not needed once that is durable. */
@@ -354,6 +355,7 @@ public final class Replica {
     node.copyReplaced(this);
     publish();
     account();
+    node.changed(this);
     if (old != null) {
       old.data().close();
     }
@@ -382,7 +384,7 @@ public final class Replica {
     logBytes += length;
     flushableBytes += length;
     node.addToTotals(this, 1);
-    node.changed(this);
+    node.accounted(this);
   }
 
   void account() {
@@ -393,6 +395,10 @@ public final class Replica {
     flushableBytes = copy == null ? 0 : copy.flushableBytes();
     hasUninstalled = copy != null && !copy.uninstalled().isEmpty();
     node.addToTotals(this, 1);
-    node.changed(this);
+    if (hasUninstalled) {
+      node.changed(this);
+    } else {
+      node.accounted(this);
+    }
   }
 }

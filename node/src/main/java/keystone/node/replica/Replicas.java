@@ -165,7 +165,12 @@ public final class Replicas {
   }
 
   void changed(Replica replica) {
-    written.set(replica.partition(), replica.flushableBytes() > IDLE_LOG_BYTES);
+    accounted(replica);
     agendas.changed(replica.partition());
+  }
+
+  void accounted(Replica replica) {
+    written.set(replica.partition(), replica.flushableBytes() > IDLE_LOG_BYTES);
+    agendas.written(replica.partition());
   }
 }

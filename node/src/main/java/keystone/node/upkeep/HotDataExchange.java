@@ -44,7 +44,7 @@ public final class HotDataExchange {
     this.node = node;
     this.network = network;
     this.agent = agent;
-    agenda = node.replicas().agendas().add("hot data", this::dueAt);
+    agenda = node.replicas().agendas().addIgnoringWrites("hot data", this::dueAt);
   }
 
   public void answer(Peer from, HotDataRequest request) {

@@ -54,7 +54,7 @@ public final class IndexReports {
 
     this.primaries = primaries;
     this.agent = agent;
-    agenda = parts.replicas().agendas().add("index reports", this::dueAt);
+    agenda = parts.replicas().agendas().addIgnoringWrites("index reports", this::dueAt);
   }
 
   /** Takes the number of the directory's leader. */
@@ -73,6 +73,9 @@ public final class IndexReports {
     agenda.dependOn(audience);
     for (int partition : agenda.due(++ticks)) {
       Primary primary = primaries.inOffice(partition);
+      if (!primary.isEstablished()) {
+        continue;
+      }
       Partition data = primary.copy().data();
       List<Index> built = building.stream().filter(index -> isBuilt(data, index)).toList();
       built.forEach(index -> report(data, primary.epoch(), index));
@@ -85,7 +88,7 @@ public final class IndexReports {
 
   private long dueAt(int partition) {
     Primary primary = primaries.get(partition);
-    if (audience.indexes.isEmpty() || primary == null || !primary.isEstablished()) {
+    if (audience.indexes.isEmpty() || primary == null) {
       return Agenda.NEVER;
     }
     Told last = told.get(partition);

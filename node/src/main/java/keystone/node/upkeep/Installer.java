@@ -60,7 +60,7 @@ public final class Installer {
     this.node = node;
     this.primaries = primaries;
     this.garbage = garbage;
-    this.agenda = node.replicas().agendas().add("the installer", this::dueAt);
+    this.agenda = node.replicas().agendas().addIgnoringWrites("the installer", this::dueAt);
     this.maxWarmingNanos = node.settings().deletionGrace().toNanos() / 4;
     // Writers may be waiting for the room that a flush frees.
     node.replicas().onInstallable(this::warmIfDue);

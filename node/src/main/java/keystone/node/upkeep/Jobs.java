@@ -90,7 +90,8 @@ public final class Jobs {
 
     this.bucket = bucket;
     agenda = node.replicas().agendas().add("jobs", this::dueAtNanos);
-    keptImports = node.replicas().agendas().add("kept imports", this::firstKeptImport);
+    keptImports =
+        node.replicas().agendas().addIgnoringWrites("kept imports", this::firstKeptImport);
     this.sweeps = new Sweeps(node, agent, garbage, running, spills::bounds);
     runner = new JobRunner(node, garbage, bucket, running, sweeps);
     queues =

@@ -47,7 +47,7 @@ public final class LeadOffers {
     this.bucketOutOfReach = bucketOutOfReach;
     this.node = node;
     this.agent = agent;
-    this.agenda = node.replicas().agendas().add("offers to lead", this::dueAt);
+    this.agenda = node.replicas().agendas().addIgnoringWrites("offers to lead", this::dueAt);
   }
 
   /**
