@@ -42,6 +42,7 @@ import keystone.runtime.Fiber;
 import keystone.runtime.Monitored;
 import keystone.runtime.Readings;
 import keystone.runtime.Server;
+import keystone.wire.Network;
 import keystone.wire.flow.FlowControl;
 import keystone.wire.flow.SharedConnections;
 import keystone.wire.netty.NettyLoop;
@@ -113,7 +114,10 @@ public final class ProxyServer implements Server, Monitored {
             loops.size() == 1 ? Integer.MAX_VALUE : FEW_ADDRESSES);
     List<Supplier<ActiveLoops.Load>> loads = new ArrayList<>();
     for (NettyLoop loop : loops) {
-      ProxyLoop proxyLoop = core.newLoop(loop, connections.networkOf(loop, new NettyNetwork(loop)));
+      int position = proxyLoops.size();
+      Network network =
+          connections.networkOf(loop, new NettyNetwork(loop), () -> worksAlone(position));
+      ProxyLoop proxyLoop = core.newLoop(loop, network);
       proxyLoops.add(proxyLoop);
       services.add(
           new BoltConnection.Service(
@@ -127,6 +131,10 @@ public final class ProxyServer implements Server, Monitored {
               proxyLoop.longSlices()));
     }
     activeLoops = new ActiveLoops(loads, home.nowNanos());
+  }
+
+  private boolean worksAlone(int loop) {
+    return activeLoops.isOnly(loop);
   }
 
   /** Linux tells it without a look-up, which can take seconds. */

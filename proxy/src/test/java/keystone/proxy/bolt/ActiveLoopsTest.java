@@ -40,12 +40,14 @@ class ActiveLoopsTest {
   void aLightLoadStaysOnTheFirstLoop() {
     offer(0.65, 5000);
     assertThat(membersByLoop()).containsExactly(72, 0, 0, 0, 0, 0);
+    assertThat(IntStream.range(0, LOOPS).filter(active::isOnly)).containsExactly(0);
   }
 
   @Test
   void aSurgeReachesEveryLoopInFourReviews() {
     offer(LOOPS, 80);
     assertThat(membersByLoop()).containsOnly(12);
+    assertThat(active.isOnly(0)).isFalse();
   }
 
   @Test

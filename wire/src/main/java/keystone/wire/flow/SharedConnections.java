@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -14,8 +15,8 @@ import keystone.wire.Receiver;
 
 /**
  * Divides a process's peers among several {@link FlowControl}s, each on a thread of its own, so
- * that all its loops share one connection to each address. While the process has few peers,
- * hand-offs cost more than sharing saves, and each loop keeps its own connections.
+ * that all its loops share one connection to each address. Hand-offs cost more than sharing saves
+ * while the process has few peers, or one loop does its work. A loop then uses its own connections.
  */
 public final class SharedConnections {
   private final List<FlowControl> shared;
@@ -28,8 +29,12 @@ public final class SharedConnections {
     this.fewAddresses = fewAddresses;
   }
 
-  /** Makes the network of a loop that has this network of its own. */
-  public Network networkOf(Loop loop, Network own) {
+  /**
+   * Makes the network of a loop that has this network of its own.
+   *
+   * @param worksAlone whether the other loops have next to nothing to send just now
+   */
+  public Network networkOf(Loop loop, Network own, BooleanSupplier worksAlone) {
     Network alone = new FlowControl(loop, own).networkOf(loop);
     List<Network> together = shared.stream().map(flow -> flow.networkOf(loop)).toList();
     return new Network() {
@@ -37,7 +42,7 @@ public final class SharedConnections {
       public Link connect(Address address, Receiver receiver) {
         int position =
             positions.computeIfAbsent(address, _ -> addresses.getAndIncrement() % shared.size());
-        return new EitherLink(alone, together.get(position), address, receiver);
+        return new EitherLink(alone, together.get(position), worksAlone, address, receiver);
       }
 
       @Override
@@ -50,9 +55,16 @@ public final class SharedConnections {
   private final class EitherLink implements Network.Link, Receiver {
     private final Network.Link alone;
     private final Network.Link together;
+    private final BooleanSupplier worksAlone;
     private final Receiver receiver;
 
-    EitherLink(Network alone, Network together, Address address, Receiver receiver) {
+    EitherLink(
+        Network alone,
+        Network together,
+        BooleanSupplier worksAlone,
+        Address address,
+        Receiver receiver) {
+      this.worksAlone = worksAlone;
       this.alone = alone.connect(address, this);
       this.together = together.connect(address, this);
       this.receiver = receiver;
@@ -95,7 +107,7 @@ public final class SharedConnections {
     }
 
     private Network.Link current() {
-      return addresses.get() > fewAddresses ? together : alone;
+      return addresses.get() > fewAddresses && !worksAlone.getAsBoolean() ? together : alone;
     }
   }
 }

@@ -66,7 +66,9 @@ final class SharedConnectionsTest {
   private final class Client implements Receiver {
     final NettyLoop loop = new NettyLoop("client");
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
-    final Network.Link link = shared.networkOf(loop, new NettyNetwork(loop)).connect(address, this);
+    volatile boolean worksAlone;
+    final Network.Link link =
+        shared.networkOf(loop, new NettyNetwork(loop), () -> worksAlone).connect(address, this);
 
     void send(String text) {
       loop.execute(() -> link.send(new Text(text)));
@@ -108,6 +110,21 @@ final class SharedConnectionsTest {
     widen();
     client.send("shared");
     assertThat(client.heard.take()).isEqualTo("shared");
+    assertThat(peers).hasSize(2);
+  }
+
+  @Test
+  void aLoopThatWorksAloneNeedsNoOtherThread() throws InterruptedException {
+    widen();
+    new NettyNetwork(server).listen(address, new Echo());
+    Client client = clients.getFirst();
+    client.send("shared");
+    assertThat(client.heard.take()).isEqualTo("shared");
+
+    client.worksAlone = true;
+    client.send("alone");
+
+    assertThat(client.heard.take()).isEqualTo("alone");
     assertThat(peers).hasSize(2);
   }
 
@@ -170,7 +187,9 @@ final class SharedConnectionsTest {
   /** A link that is never used, and so never dialled. */
   private void widen() {
     var _ =
-        shared.networkOf(server, new NettyNetwork(server)).connect(Address.loopback(0), new Echo());
+        shared
+            .networkOf(server, new NettyNetwork(server), () -> false)
+            .connect(Address.loopback(0), new Echo());
   }
 
   private static String text(int number) {
