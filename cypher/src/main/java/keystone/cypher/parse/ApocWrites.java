@@ -148,6 +148,10 @@ final class ApocWrites {
             conversion.clauses().where(call.whereClause())));
     clauses.add(new Clause.Return(Projection.of(List.of(name))));
     return new Clause.CallSubquery(
-        false, Clause.Importing.EVERYTHING, List.of(), new Query.Single(clauses), null);
+        call.OPTIONAL() != null,
+        Clause.Importing.EVERYTHING,
+        List.of(),
+        new Query.Single(clauses),
+        null);
   }
 }

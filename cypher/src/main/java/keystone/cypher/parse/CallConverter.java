@@ -28,9 +28,11 @@ import keystone.cypher.ast.Query;
 import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CallClauseContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.FunctionInvocationContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.FunctionNameContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ProcedureNameContext;
@@ -185,9 +187,7 @@ final class CallConverter {
   }
 
   Clause procedure(CallClauseContext context) {
-    if (context.OPTIONAL() != null) {
-      throw conversion.unsupported(context, "OPTIONAL CALL of a procedure");
-    }
+
     ProcedureNameContext written = context.procedureName();
     String name = conversion.qualifiedName(written.namespace(), written.symbolicNameString());
     Clause write = new ApocWrites(conversion, context).convert(name);
@@ -202,11 +202,38 @@ final class CallConverter {
     if (!procedure.takes(arguments.size())) {
       throw conversion.invalid(context, "Wrong number of arguments for procedure " + name);
     }
-    return new Clause.CallProcedure(
-        procedure,
-        arguments,
-        context.procedureResultItem().stream().map(item -> yielded(item.variable())).toList(),
-        conversion.clauses().where(context.whereClause()));
+    List<Clause.Yield> yields = yields(context, procedure);
+    Clause call =
+        new Clause.CallProcedure(
+            procedure, arguments, yields, conversion.clauses().where(context.whereClause()));
+    if (context.OPTIONAL() == null || yields.isEmpty()) {
+      return call;
+    }
+    Clause result =
+        new Clause.Return(Projection.of(yields.stream().map(Clause.Yield::variable).toList()));
+    return new Clause.CallSubquery(
+        true,
+        Clause.Importing.EVERYTHING,
+        List.of(),
+        new Query.Single(List.of(conversion.at(context, call), result)),
+        null);
+  }
+
+  private List<Clause.Yield> yields(CallClauseContext context, Procedure procedure) {
+    return context.procedureResultItem().isEmpty() && isOptionalAndAlone(context)
+        ? Clause.Yield.all(procedure)
+        : context.procedureResultItem().stream().map(item -> yielded(item.variable())).toList();
+  }
+
+  /** Whether it is an OPTIONAL CALL and the whole statement, which then returns what it yields. */
+  static boolean isOptionalAndAlone(CallClauseContext call) {
+    ParserRuleContext query = call.getParent().getParent();
+    for (ParserRuleContext outer = query; outer != null; outer = outer.getParent()) {
+      if (outer instanceof ClauseContext) {
+        return false;
+      }
+    }
+    return call.OPTIONAL() != null && query.getRuleContexts(ClauseContext.class).size() == 1;
   }
 
   Clause.Yield yielded(List<VariableContext> columnAndAlias) {

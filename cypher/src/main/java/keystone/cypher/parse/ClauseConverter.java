@@ -99,6 +99,12 @@ final class ClauseConverter {
                     rule,
                     new ShowConverter(conversion)
                         .returnAfter(clauses.subList(firstOfCommands, clauses.size()), result)));
+        case CallClauseContext call when CallConverter.isOptionalAndAlone(call) -> {
+          clauses.add(conversion.at(rule, clause(rule)));
+          if (clauses.getLast() instanceof Clause.CallSubquery optional) {
+            clauses.add(new Clause.Return(Projection.of(optional.query().columns())));
+          }
+        }
         case FinishClauseContext _ when !last ->
             throw conversion.invalid(rule, "FINISH can only be used at the end of the query");
         case FinishClauseContext _ ->
