@@ -55,35 +55,29 @@ final class AccessConverter {
   /** Null for a command about anything else. */
   @Nullable Query command(CommandContext context) {
     ParseTree verb = context.getChild(context.getChildCount() - 1);
-    Query query =
-        switch (verb) {
-          case GrantCommandContext grant when grant.grantRole() != null ->
-              assign(grant.grantRole().roleNames(), grant.grantRole().usersOrAuthRule(), true);
-          case RevokeCommandContext revoke when revoke.revokeRole() != null ->
-              assign(revoke.revokeRole().roleNames(), revoke.revokeRole().usersOrAuthRule(), false);
-          case GrantCommandContext grant ->
-              set("GRANT", grant.privilege(), grant.roleNames(), grant.IMMUTABLE());
-          case DenyCommandContext deny ->
-              set("DENY", deny.privilege(), deny.roleNames(), deny.IMMUTABLE());
-          case RevokeCommandContext revoke ->
-              set(
-                  revoke.GRANT() != null
-                      ? "REVOKE GRANT"
-                      : revoke.DENY() != null ? "REVOKE DENY" : "REVOKE",
-                  revoke.privilege(),
-                  revoke.roleNames(),
-                  revoke.IMMUTABLE());
-          case ShowAdminCommandContext show -> show(show.getChild(ParserRuleContext.class, 0));
-          default ->
-              change(
-                  verb.getChild(verb.getChildCount() - 1),
-                  verb instanceof CreateCommandContext create ? create.REPLACE() : null);
-        };
-    if (context.useClause() != null
-        && !context.useClause().getText().equalsIgnoreCase("USEsystem")) {
-      conversion.refuse(context.useClause());
-    }
-    return query;
+    return switch (verb) {
+      case GrantCommandContext grant when grant.grantRole() != null ->
+          assign(grant.grantRole().roleNames(), grant.grantRole().usersOrAuthRule(), true);
+      case RevokeCommandContext revoke when revoke.revokeRole() != null ->
+          assign(revoke.revokeRole().roleNames(), revoke.revokeRole().usersOrAuthRule(), false);
+      case GrantCommandContext grant ->
+          set("GRANT", grant.privilege(), grant.roleNames(), grant.IMMUTABLE());
+      case DenyCommandContext deny ->
+          set("DENY", deny.privilege(), deny.roleNames(), deny.IMMUTABLE());
+      case RevokeCommandContext revoke ->
+          set(
+              revoke.GRANT() != null
+                  ? "REVOKE GRANT"
+                  : revoke.DENY() != null ? "REVOKE DENY" : "REVOKE",
+              revoke.privilege(),
+              revoke.roleNames(),
+              revoke.IMMUTABLE());
+      case ShowAdminCommandContext show -> show(show.getChild(ParserRuleContext.class, 0));
+      default ->
+          change(
+              verb.getChild(verb.getChildCount() - 1),
+              verb instanceof CreateCommandContext create ? create.REPLACE() : null);
+    };
   }
 
   private @Nullable Query change(ParseTree object, @Nullable TerminalNode replace) {

@@ -228,12 +228,9 @@ final class CallConverter {
   /** Whether it is an OPTIONAL CALL and the whole statement, which then returns what it yields. */
   static boolean isOptionalAndAlone(CallClauseContext call) {
     ParserRuleContext query = call.getParent().getParent();
-    for (ParserRuleContext outer = query; outer != null; outer = outer.getParent()) {
-      if (outer instanceof ClauseContext) {
-        return false;
-      }
-    }
-    return call.OPTIONAL() != null && query.getRuleContexts(ClauseContext.class).size() == 1;
+    return call.OPTIONAL() != null
+        && !UseClauses.isNested(query)
+        && UseClauses.without(query.getRuleContexts(ClauseContext.class)).size() == 1;
   }
 
   Clause.Yield yielded(List<VariableContext> columnAndAlias) {

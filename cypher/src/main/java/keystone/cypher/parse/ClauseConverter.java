@@ -73,7 +73,8 @@ final class ClauseConverter {
     if (context.LCURLY() != null) {
       throw conversion.unsupported(context, "A query in braces");
     }
-    return conversion.at(context, new Query.Single(clauses(context.clause())));
+    return conversion.at(
+        context, new Query.Single(clauses(new UseClauses(conversion).dropFrom(context))));
   }
 
   private List<Clause> clauses(List<ClauseContext> contexts) {

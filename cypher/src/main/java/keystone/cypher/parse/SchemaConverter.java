@@ -53,8 +53,8 @@ final class SchemaConverter {
   }
 
   SchemaCommand command(CommandContext context) {
-    conversion.refuse(context.useClause());
-    ParseTree verb = context.getChild(0);
+
+    ParseTree verb = context.getChild(context.getChildCount() - 1);
     if (verb instanceof CreateCommandContext create && create.REPLACE() != null) {
       throw conversion.unsupported(create, "CREATE OR REPLACE");
     }

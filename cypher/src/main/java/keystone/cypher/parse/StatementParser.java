@@ -74,6 +74,7 @@ public final class StatementParser {
     if (context.command() == null) {
       return conversion.clauses().query(context.queryWithLocalDefinitions());
     }
+    new UseClauses(conversion).check(context.command().useClause());
     if (context.command().alterCommand() != null
         && context.command().alterCommand().alterDatabase() != null) {
       return new DatabaseConverter(conversion)
