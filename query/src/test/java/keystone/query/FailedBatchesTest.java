@@ -72,6 +72,30 @@ final class FailedBatchesTest {
         .containsExactly(List.of(true), List.of(false), List.of(true));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CONFLICT, 30, RETRY, 3",
+    "UNAVAILABLE, 31, RETRY, 1",
+    "OVERLOADED, 2, RETRY FOR 1.5 SECONDS THEN BREAK, 3",
+    "OVERLOADED, 3, RETRY 2 SEC THEN CONTINUE, 1",
+    "CONFLICT, 1, RETRY FOR 0 SECONDS, 1",
+    "OUTCOME_UNKNOWN, 1, RETRY THEN CONTINUE, 1",
+    "FORBIDDEN, 1, RETRY THEN FAIL, 1"
+  })
+  void onlyTransientFailuresAreRetriedAndOnlyForTheirTime(
+      ErrorCode code, int failures, String option, long created) {
+    KeystoneException refusal = new KeystoneException(code, "refused");
+    database.beforeEachBatch(number -> {
+      if (number >= 2 && number < 2 + failures) {
+        throw refusal;
+      }
+    });
+    String text = "UNWIND [1, 2, 3] AS i CALL () { CREATE () } IN TRANSACTIONS OF 1 ROW ON ERROR ";
+    assertThat(catchThrowableOfType(KeystoneException.class, () -> database.run(text + option)))
+        .isSameAs(created == 3 ? null : refusal);
+    assertThat(database.run("MATCH (n) RETURN count(n)").rows()).containsExactly(List.of(created));
+  }
+
   @Test
   void aFailureOfAnEarlierClauseIsNoBatchs() {
     String text =

@@ -62,8 +62,10 @@ public sealed interface Clause {
    * {@code IN TRANSACTIONS OF rows ROWS ON ERROR ... REPORT STATUS AS status}.
    *
    * @param rows has no variables
+   * @param retrySeconds for how long a batch runs again after transient failures. Has no variables
    */
-  record Batching(Expression rows, OnError onError, @Nullable String status) {}
+  record Batching(
+      Expression rows, Expression retrySeconds, OnError onError, @Nullable String status) {}
 
   /** What follows a batch that fails. */
   enum OnError {

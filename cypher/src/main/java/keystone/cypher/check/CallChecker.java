@@ -90,11 +90,18 @@ final class CallChecker {
     if (written.status() != null) {
       checker.declare(scope, call, written.status(), StaticType.MAP);
     }
-    if (Expressions.contains(written.rows(), Expression.Subquery.class::isInstance)) {
-      throw positions.invalid(written.rows(), "The size of a batch cannot depend on the graph");
+    return new Clause.Batching(
+        constant(written.rows(), StaticType.INTEGER, "The size of a batch"),
+        constant(written.retrySeconds(), StaticType.NUMBER, "The time for retries"),
+        written.onError(),
+        written.status());
+  }
+
+  private Expression constant(Expression written, StaticType type, String what) {
+    if (Expressions.contains(written, Expression.Subquery.class::isInstance)) {
+      throw positions.invalid(written, what + " cannot depend on the graph");
     }
-    Typed rows = checker.expressions(new Scope()).expect(written.rows(), StaticType.INTEGER);
-    return new Clause.Batching(rows.expression(), written.onError(), written.status());
+    return checker.expressions(new Scope()).expect(written, type).expression();
   }
 
   /** The outer variables that a part's leading WITH names. */

@@ -5,11 +5,14 @@ import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SubqueryInTransactionsErrorParametersContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SubqueryInTransactionsParametersContext;
 
 /** Converts the options of {@code CALL { } IN TRANSACTIONS}. */
 final class BatchingConverter {
   private static final long DEFAULT_ROWS = 1000;
+
+  private static final long DEFAULT_RETRY_SECONDS = 30;
 
   private final Conversion conversion;
 
@@ -23,14 +26,10 @@ final class BatchingConverter {
     var size = atMostOne(context.subqueryInTransactionsBatchParameters());
     var error = atMostOne(context.subqueryInTransactionsErrorParameters());
     var report = atMostOne(context.subqueryInTransactionsReportParameters());
-    if (error != null && error.RETRY() != null) {
-      throw conversion.unsupported(
-          error, "ON ERROR RETRY (a batch that loses a conflict is always run again)");
-    }
     Clause.OnError onError =
-        error == null || error.FAIL() != null
-            ? Clause.OnError.FAIL
-            : error.BREAK() != null ? Clause.OnError.BREAK : Clause.OnError.CONTINUE;
+        error != null && error.CONTINUE() != null
+            ? Clause.OnError.CONTINUE
+            : error != null && error.BREAK() != null ? Clause.OnError.BREAK : Clause.OnError.FAIL;
     if (report != null && onError == Clause.OnError.FAIL) {
       throw conversion.invalid(report, "REPORT STATUS needs ON ERROR CONTINUE or ON ERROR BREAK");
     }
@@ -38,8 +37,19 @@ final class BatchingConverter {
         size == null
             ? new Expression.Literal(DEFAULT_ROWS)
             : conversion.expression(size.expression()),
+        retrySeconds(error),
         onError,
         report == null ? null : conversion.name(report.variable()));
+  }
+
+  private Expression retrySeconds(@Nullable SubqueryInTransactionsErrorParametersContext error) {
+    if (error == null || error.RETRY() == null) {
+      return new Expression.Literal(0L);
+    }
+    var time = error.subqueryInTransactionsRetryParameters();
+    return time == null
+        ? new Expression.Literal(DEFAULT_RETRY_SECONDS)
+        : conversion.expression(time.expression());
   }
 
   private <T extends ParserRuleContext> @Nullable T atMostOne(List<T> options) {

@@ -1,5 +1,8 @@
 package keystone.proxy.transaction;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -8,7 +11,9 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.retry.StaleSnapshot;
+import keystone.proxy.waiting.Stage;
 import keystone.query.PreparedStatement;
+import keystone.query.execution.Work;
 import keystone.query.graph.Batches;
 import keystone.query.graph.Graph;
 import keystone.query.result.Counter;
@@ -21,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * of its own, so it is admitted, replayed and committed as any other is.
  */
 final class ProxyBatches implements Batches {
+  private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(1);
+
   private record Part(PreparedStatement.Kind kind, Work work) implements PreparedStatement {
     @Override
     public List<String> columns() {
@@ -36,6 +44,7 @@ final class ProxyBatches implements Batches {
 
   private final AttemptSeries parent;
   private final PreparedStatement.Kind kind;
+  private final Runnable screenBatch;
   private final Supplier<ProxyTransaction> beginBatch;
   private @Nullable ProxyTransaction running;
   private String lastId;
@@ -45,7 +54,9 @@ final class ProxyBatches implements Batches {
       AttemptSeries parent,
       String parentId,
       PreparedStatement.Kind kind,
+      Runnable screenBatch,
       Supplier<ProxyTransaction> beginBatch) {
+    this.screenBatch = screenBatch;
     this.kind = kind;
     this.parent = parent;
     this.lastId = parentId;
@@ -60,6 +71,7 @@ final class ProxyBatches implements Batches {
       return Map.of();
     }
     return parent.standAside(() -> {
+      screenBatch.run();
       try (ProxyTransaction batch = beginBatch.get()) {
         running = batch;
         lastId = batch.id();
@@ -69,6 +81,17 @@ final class ProxyBatches implements Batches {
       } finally {
         running = null;
       }
+    });
+  }
+
+  @Override
+  public void pauseBeforeRetry(int failures) {
+    screenBatch.run();
+    long mostNanos = Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS * failures * failures);
+    long nanos = parent.lifeline.loop().random().nextLong(mostNanos / 2, mostNanos);
+    parent.standAside(() -> {
+      parent.lifeline.sleep(Stage.CONTENTION, nanos);
+      return true;
     });
   }
 

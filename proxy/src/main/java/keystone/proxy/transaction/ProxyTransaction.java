@@ -316,6 +316,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
             attempts,
             id(),
             statement.kind() == Kind.READ ? Kind.READ : Kind.WRITE,
+            services.screenBatch(),
             this::beginBatch);
     attempts.client.calls().holdNothing();
     return new AttemptMode.Batched(batches);
@@ -336,7 +337,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   /** A transaction of the same user, with the same options. */
   private ProxyTransaction beginBatch() {
-    services.screenBatch().run();
+
     ProxyTransaction batch =
         new ProxyTransaction(services, options, identity, attempts.client.clearance().forBatch());
     batch.attempts.meter.continueStatement();

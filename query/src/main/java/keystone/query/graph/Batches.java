@@ -16,6 +16,9 @@ public interface Batches {
   /** Runs the work in a new transaction, commits it, and returns the counters. */
   Map<Counter, Long> commit(Work work);
 
+  /** Waits after so many failures of one batch. Throws if the statement may begin no more. */
+  void pauseBeforeRetry(int failures);
+
   /** Has the statement run again from its start, at a new version. Only before the first batch. */
   void startAgain();
 

@@ -30,11 +30,13 @@ final class BatchesPlanner {
     List<Evaluator> carried = variables.values().stream().map(Binding::value).toList();
 
     Constant size = builder.constant(batching.rows());
+    Constant retrySeconds = builder.constant(batching.retrySeconds());
     InTransactionsStep.Call each =
         new InTransactionsStep.Call(
             eachBatch(call, variables),
             call.query().columns().size(),
             size,
+            retrySeconds,
             batching.onError(),
             batching.status() != null);
     List<String> columns = new Query.Single(rest).columns();

@@ -179,6 +179,7 @@ public final class ResolvedQuery {
             ? null
             : new Clause.Batching(
                 expression(batching.rows(), scope),
+                expression(batching.retrySeconds(), scope),
                 batching.onError(),
                 batching.status() == null ? null : declare(batching.status(), scope)));
   }

@@ -3,6 +3,8 @@ package keystone.query.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +33,7 @@ import keystone.query.execution.Stage;
 import keystone.query.execution.Step;
 import keystone.query.expression.Constant;
 import keystone.query.graph.Batches;
+import keystone.query.result.Counter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +61,12 @@ public final class InTransactionsStep implements Step {
    *     columns
    */
   public record Call(
-      Stage stage, int columnCount, Constant rows, Clause.OnError onError, boolean reports) {}
+      Stage stage,
+      int columnCount,
+      Constant rows,
+      Constant retrySeconds,
+      Clause.OnError onError,
+      boolean reports) {}
 
   /**
    * Makes the step.
@@ -99,7 +107,16 @@ public final class InTransactionsStep implements Step {
           "The size of a batch must be a positive integer");
     }
 
-    return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);
+    if (!(call.retrySeconds.value(execution) instanceof Number seconds
+        && seconds.doubleValue() >= 0)) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          GqlStatus.OUT_OF_RANGE,
+          "The time for retries must be a number that is not negative");
+    }
+    long retryNanos = (long) (seconds.doubleValue() * 1e9);
+    return new Run(
+        execution, (int) Math.min(rows, Integer.MAX_VALUE), retryNanos, argument.slotCount(), next);
   }
 
   @Override
@@ -131,6 +148,7 @@ public final class InTransactionsStep implements Step {
     private final Execution execution;
     private final Batches batches;
     private final int size;
+    private final long retryNanos;
     private final int outerSlotCount;
     private final Sink next;
     private final int statusSlot = variables.size() + call.columnCount;
@@ -141,10 +159,11 @@ public final class InTransactionsStep implements Step {
     private Moves movesOfBatch = new Moves();
     private boolean broken;
 
-    Run(Execution execution, int size, int outerSlotCount, Sink next) {
+    Run(Execution execution, int size, long retryNanos, int outerSlotCount, Sink next) {
       this.execution = execution;
       this.batches = execution.batches();
       this.size = size;
+      this.retryNanos = retryNanos;
       this.outerSlotCount = outerSlotCount;
       this.next = next;
       this.memory = execution.reserve();
@@ -204,7 +223,7 @@ public final class InTransactionsStep implements Step {
       List<Batch> results = new ArrayList<>();
       try {
         execution.count(
-            batches.commit(graph -> execution.within(graph, () -> write(rows, results))));
+            commitWithRetries(graph -> execution.within(graph, () -> write(rows, results))));
       } catch (KeystoneException e) {
         // Any other failure would drop good rows, and might do so for every later batch.
         if (call.onError == Clause.OnError.FAIL || !e.isFaultOfData()) {
@@ -218,6 +237,23 @@ public final class InTransactionsStep implements Step {
       }
       committedMoves.addAll(movesOfBatch);
       results.forEach(result -> keep(result, status(true, null)));
+    }
+
+    private Map<Counter, Long> commitWithRetries(Batches.Work work) {
+      Instant firstFailure = Instant.MIN;
+      for (int failures = 1; ; failures++) {
+        try {
+          return batches.commit(work);
+        } catch (KeystoneException e) {
+          Instant now = execution.realTime();
+          firstFailure = failures == 1 ? now : firstFailure;
+          if (!e.code().isTransient()
+              || Duration.between(firstFailure, now).toNanos() >= retryNanos) {
+            throw e;
+          }
+        }
+        batches.pauseBeforeRetry(failures);
+      }
     }
 
     private void write(Batch rows, List<Batch> results) {

@@ -21,6 +21,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.EdgeIds;
+import keystone.query.execution.Work;
 import keystone.query.gds.ProjectedGraphs;
 import keystone.query.graph.Batches;
 import keystone.query.graph.ExpiryChange;
@@ -124,6 +125,11 @@ public final class MemoryGraph implements Graph, Management {
 
       @Override
       public void startAgain() {}
+
+      @Override
+      public void pauseBeforeRetry(int failures) {
+        database.pass(Duration.ofSeconds(1));
+      }
 
       @Override
       public String lastTransactionId() {
@@ -230,7 +236,7 @@ public final class MemoryGraph implements Graph, Management {
 
   @Override
   public Instant realTime() {
-    return start;
+    return NOW.plus(database.elapsed);
   }
 
   @Override
