@@ -46,6 +46,9 @@ public final class Functions {
     if (function == ScalarFunction.NULL_IF) {
       return Boolean.TRUE.equals(Values.equal(arguments[0], arguments[1])) ? null : arguments[0];
     }
+    if (function == ScalarFunction.VALUE_TYPE) {
+      return ExactType.nameOf(arguments[0], environment);
+    }
     if (function.apocFamily() != null) {
       return Apoc.apply(function, arguments, environment);
     }

@@ -31,6 +31,7 @@ public enum ScalarFunction {
 
   COALESCE("coalesce(ANY...): ANY"),
   NULL_IF("nullIf(ANY, ANY): ANY"),
+  VALUE_TYPE("valueType(ANY): STRING"),
   SIZE("size(LIST|STRING): INTEGER"),
   IS_EMPTY("isEmpty(LIST|STRING|MAP): BOOLEAN"),
   HEAD("head(LIST): ANY"),

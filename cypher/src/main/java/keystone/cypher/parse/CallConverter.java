@@ -44,7 +44,7 @@ final class CallConverter {
   /** Functions of Neo4j's that Keystone lacks. Any other unknown name is the caller's mistake. */
   private static final Pattern KNOWN_ELSEWHERE =
       Pattern.compile(
-          "(?i)valueType|format|cosh|sinh|tanh|coth|file|linenumber|uuid|cardinality"
+          "(?i)format|cosh|sinh|tanh|coth|file|linenumber|uuid|cardinality"
               + "|collect_list|duration_between|(local|zoned)_(date)?time|percentile_(cont|disc)"
               + "|stdev_(pop|samp)|vector_dimension_count"
               + "|(apoc|gds|vector|graph|db|coll|string|uuid)\\..*");

@@ -2,6 +2,7 @@ package keystone.model.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,11 @@ public final class PropertyTypes {
   }
 
   private PropertyTypes() {}
+
+  /** The name of each kind of single value that can be stored, in Neo4j's order. */
+  public static Map<ValueType, String> simpleNames() {
+    return Collections.unmodifiableMap(SIMPLE);
+  }
 
   /** Those of some single values and of lists of others, in Neo4j's order. Null if one has none. */
   public static @Nullable List<String> namesOf(Set<ValueType> single, Set<ValueType> listed) {
