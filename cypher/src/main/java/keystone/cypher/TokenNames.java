@@ -23,6 +23,11 @@ public final class TokenNames {
     return "$" + parameter;
   }
 
+  /** A name as a statement's text, whatever characters it has. */
+  public static String quoted(String name) {
+    return "`" + name.replace("`", "``").replace("\\", "\\u005C") + "`";
+  }
+
   /** Refuses a name that arrives as a value. */
   public static void requireValid(String name) {
     if (!isValid(name)) {

@@ -36,6 +36,9 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.YieldClauseContext;
 
 /** Converts SHOW and TERMINATE into calls of the procedures that do their work. */
 final class ShowConverter {
+  /** Long columns, which a SHOW without a YIELD leaves out. */
+  private static final Set<String> ONLY_IF_YIELDED = Set.of("createStatement");
+
   private final Conversion conversion;
 
   ShowConverter(Conversion conversion) {
@@ -183,7 +186,9 @@ final class ShowConverter {
         options == null ? null : options.getRuleContext(YieldClauseContext.class, 0);
     List<Clause.Yield> yields =
         yield == null || yield.TIMES() != null
-            ? Clause.Yield.all(procedure)
+            ? Clause.Yield.all(procedure).stream()
+                .filter(each -> yield != null || !ONLY_IF_YIELDED.contains(each.column()))
+                .toList()
             : yield.yieldItem().stream()
                 .map(item -> new CallConverter(conversion).yielded(item.variable()))
                 .toList();

@@ -32,7 +32,7 @@ final class IndexProcedures {
               "keystone.indexes(kind?: STRING) (id: INTEGER, name: STRING, state: STRING,"
                   + " populationPercent: FLOAT, type: STRING, entityType: STRING,"
                   + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>,"
-                  + " owningConstraint: STRING OR NULL, options: MAP)",
+                  + " owningConstraint: STRING OR NULL, options: MAP, createStatement: STRING)",
               "What SHOW INDEXES calls.",
               call -> list(call.catalog(Action.SHOW_INDEX), (String) call.argument(0))),
           Definition.action(
@@ -103,7 +103,19 @@ final class IndexProcedures {
         catalog.subjectsOf(index),
         index.properties().stream().map(catalog.properties()::name).toList(),
         constraint,
-        Map.of("indexConfig", index.type().settings()));
+        Map.of("indexConfig", index.type().settings()),
+        constraint == null
+            ? CreateStatements.of(index, catalog)
+            : CreateStatements.of(constraintNamed(constraint, catalog), catalog));
+  }
+
+  private static Unique constraintNamed(String name, Catalog catalog) {
+    return Stream.concat(
+            catalog.keys().stream().map(SchemaProcedures::asConstraint),
+            catalog.declaredUniques().stream())
+        .filter(each -> each.name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   /**

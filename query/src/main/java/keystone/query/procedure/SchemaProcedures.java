@@ -58,7 +58,7 @@ final class SchemaProcedures {
               Access.READ,
               "keystone.constraints(entityType?: STRING, kind?: STRING) (id: INTEGER, name: STRING, type: STRING, entityType: STRING,"
                   + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>, isKey: BOOLEAN,"
-                  + " ownedIndex: STRING OR NULL, propertyType: STRING OR NULL)",
+                  + " ownedIndex: STRING OR NULL, propertyType: STRING OR NULL, createStatement: STRING)",
               "What SHOW CONSTRAINTS calls.",
               SchemaProcedures::constraints),
           Definition.of(
@@ -136,7 +136,7 @@ final class SchemaProcedures {
             .map(other -> describe(other, false, catalog)));
   }
 
-  private static Unique asConstraint(Catalog.Key key) {
+  static Unique asConstraint(Catalog.Key key) {
     ConstraintType type =
         new ConstraintType(
             key.saysKey() ? ConstraintType.Kind.KEY : ConstraintType.Kind.UNIQUE, false, List.of());
@@ -163,7 +163,8 @@ final class SchemaProcedures {
         constraint.properties().stream().map(catalog.properties()::name).toList(),
         isKey,
         type.hasEntries() ? constraint.name() : null,
-        type.valueTypes().isEmpty() ? null : type.valueType());
+        type.valueTypes().isEmpty() ? null : type.valueType(),
+        CreateStatements.of(constraint, catalog));
   }
 
   private static String entityTypeOf(Unique constraint) {
