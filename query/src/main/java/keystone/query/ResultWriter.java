@@ -150,7 +150,7 @@ final class ResultWriter implements Sink {
 
   private ResultNode node(VertexId vertex) {
     Entities entities = execution.entities();
-    boolean deleted = entities.isDeleted(vertex);
+    boolean deleted = entities.isDeleted(vertex) && entities.inDiagram(vertex) == null;
 
     VertexId named = entities.identified(vertex);
     return new ResultNode(
@@ -172,7 +172,10 @@ final class ResultWriter implements Sink {
         execution.elementIdOf(start),
         execution.uncheckedIdOf(end),
         execution.elementIdOf(end),
-        held(entities.isDeleted(edge) ? Map.of() : entities.properties(edge)));
+        held(
+            entities.isDeleted(edge) && entities.inDiagram(edge) == null
+                ? Map.of()
+                : entities.properties(edge)));
   }
 
   /** Counts an element, with its map. The values in that are already counted, with their row. */

@@ -50,10 +50,21 @@ public final class Entities {
   private final Set<VertexId> goneVertices = new HashSet<>();
   private final Set<Long> goneEdges = new HashSet<>();
   private boolean keepsStamps;
+  private @Nullable Diagram diagram;
 
   Entities(Execution execution) {
     this.execution = execution;
     this.rows = VertexRows.of(execution, deletedVertices);
+  }
+
+  public Diagram diagram() {
+    diagram = diagram == null ? new Diagram(execution) : diagram;
+    return diagram;
+  }
+
+  /** The properties of an element of the {@link #diagram}, and null for any other value. */
+  public @Nullable Map<String, Object> inDiagram(@Nullable Object value) {
+    return diagram == null ? null : diagram.propertiesOf(value);
   }
 
   /** As {@link #load(List)}, for the vertices in these columns. */
@@ -232,13 +243,17 @@ public final class Entities {
   /** A vertex's labels. Fetches its row if need be. */
   public List<String> labels(VertexId vertex) {
     return goneVertices.contains(vertex)
-        ? List.of()
+        ? diagram().labelsOf(vertex)
         : LabelMarks.labelsOf(
             vertex.label(), readable(vertex, rows.withMarks(vertex)), execution.catalog());
   }
 
   /** All of a vertex's properties by name, its key among them. */
   public Map<String, Object> properties(VertexId vertex) {
+    Map<String, Object> drawn = inDiagram(vertex);
+    if (drawn != null) {
+      return drawn;
+    }
     Map<String, Object> named = new LinkedHashMap<>();
     int key = execution.catalog().keyProperty(vertex.label());
     if (isKey(vertex, key) && !isDeleted(vertex)) {
@@ -248,7 +263,8 @@ public final class Entities {
   }
 
   public Map<String, Object> properties(EdgeValue edge) {
-    return addNamed(row(edge), new LinkedHashMap<>());
+    Map<String, Object> drawn = inDiagram(edge);
+    return drawn != null ? drawn : addNamed(row(edge), new LinkedHashMap<>());
   }
 
   /** The properties of a vertex or an edge as a map. Any other value is returned as it is. */
@@ -385,7 +401,7 @@ public final class Entities {
     return deletedEdges.add(edge.id());
   }
 
-  private void markGone(VertexId vertex) {
+  void markGone(VertexId vertex) {
     markDeleted(vertex);
     goneVertices.add(vertex);
   }

@@ -1,5 +1,6 @@
 package keystone.query.procedure;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import keystone.cypher.function.Growth;
+import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.column.VertexColumn;
@@ -18,7 +21,6 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.query.execution.Execution;
-import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
 import keystone.query.read.Sweep;
 
@@ -30,6 +32,9 @@ final class GraphCounts {
   interface Degrees {
     void accept(int vertex, int type, long degree);
   }
+
+  /** The starts, or the ends, of a type's edges that have a label. */
+  record End(String label, int type, boolean isStart) {}
 
   private final Execution execution;
   private final Catalog catalog;
@@ -93,29 +98,64 @@ final class GraphCounts {
 
   /** The edges of each type that start, or end, at each label, as in {@code (:A)-[:T]->()}. */
   Map<String, Long> byPattern() {
-    Map<List<String>, long[]> outgoing = new HashMap<>();
-    Map<List<String>, long[]> incoming = new HashMap<>();
+    Map<String, Long> counts = new TreeMap<>();
+    byEnd()
+        .forEach((end, count) ->
+            counts.merge(
+                (end.isStart ? "(:%1$s)-[:%2$s]->()" : "()-[:%2$s]->(:%1$s)")
+                    .formatted(end.label, catalog.types().name(end.type)),
+                count,
+                Long::sum));
+    return counts;
+  }
+
+  /** The same, without zeros. Only labels whose vertices may differ, or be hidden, are read. */
+  Map<End, Long> byEnd() {
+    Map<End, Long> counts = new HashMap<>();
+    BitSet carriers = carriers(catalog);
+    int[] used = byType().keySet().stream().mapToInt(catalog.types()::token).toArray();
+    for (int label = 0; label < catalog.labels().names().size(); label++) {
+      if (carriers.get(label) || execution.graph().visibility().hidesAnything()) {
+        addByVertex(label, counts);
+      } else if (label != Catalog.UNLABELLED && vertices(label, List.of()) > 0) {
+        for (int type : used) {
+          for (Direction side : List.of(Direction.OUT, Direction.IN)) {
+            add(
+                counts,
+                new End(catalog.labels().name(label), type, side == Direction.OUT),
+                count(ReadSpec.EdgeScan.counting(type, new ReadSpec.Halves(label, side))));
+          }
+        }
+      }
+    }
+    return counts;
+  }
+
+  /** The identifying labels whose vertices may have other labels. */
+  static BitSet carriers(Catalog catalog) {
+    BitSet carriers = new BitSet();
+    LabelMarks.all(catalog.labels(), catalog.properties())
+        .forEach(mark -> carriers.set(mark.carrier()));
+    return carriers;
+  }
+
+  private void addByVertex(int label, Map<End, Long> counts) {
     read(
-        rowsOf(ReadSpec.ANY_LABEL, List.of(), Limit.NONE),
+        rowsOf(label, List.of(), Limit.NONE),
         ReadInput.NONE,
         rows -> {
           List<List<String>> labels = labelsOf(rows);
-          degrees(
-              rows.vertices(),
-              true,
-              (at, type, degree) ->
-                  outgoing.computeIfAbsent(labels.get(at), _ -> newSums())[type] += degree);
-          degrees(
-              rows.vertices(),
-              false,
-              (at, type, degree) ->
-                  incoming.computeIfAbsent(labels.get(at), _ -> newSums())[type] += degree);
+          for (boolean isStart : List.of(true, false)) {
+            degrees(
+                rows.vertices(),
+                isStart,
+                (at, type, degree) ->
+                    labels
+                        .get(at)
+                        .forEach(name -> add(counts, new End(name, type, isStart), degree)));
+          }
           return true;
         });
-    Map<String, Long> counts = new TreeMap<>();
-    outgoing.forEach((labels, sums) -> add(counts, "(:%1$s)-[:%2$s]->()", labels, sums));
-    incoming.forEach((labels, sums) -> add(counts, "()-[:%2$s]->(:%1$s)", labels, sums));
-    return counts;
   }
 
   /** Leaves out the degrees that are zero. */
@@ -151,16 +191,9 @@ final class GraphCounts {
         .toList();
   }
 
-  private long[] newSums() {
-    execution.charge(Footprint.ofMap(catalog.types().names().size()));
-    return new long[catalog.types().names().size()];
-  }
-
-  private void add(Map<String, Long> counts, String pattern, List<String> labels, long[] byType) {
-    for (int type = 0; type < byType.length; type++) {
-      for (String label : byType[type] > 0 ? labels : List.<String>of()) {
-        counts.merge(pattern.formatted(label, catalog.types().name(type)), byType[type], Long::sum);
-      }
+  private void add(Map<End, Long> counts, End end, long edges) {
+    if (edges > 0 && counts.merge(end, edges, Long::sum) == edges) {
+      execution.charge(Growth.ENTRY_BYTES);
     }
   }
 

@@ -110,9 +110,7 @@ final class IndexProcedures {
   }
 
   private static Unique constraintNamed(String name, Catalog catalog) {
-    return Stream.concat(
-            catalog.keys().stream().map(SchemaProcedures::asConstraint),
-            catalog.declaredUniques().stream())
+    return SchemaProcedures.declaredConstraints(catalog)
         .filter(each -> each.name().equals(name))
         .findFirst()
         .orElseThrow();

@@ -22,7 +22,7 @@ public final class Procedures {
             FeedProcedures.ALL,
             GdsProcedures.ALL,
             IndexProcedures.ALL,
-            List.of(VertexMerge.DEFINITION),
+            List.of(SchemaDiagram.DEFINITION, VertexMerge.DEFINITION),
             MetaProcedures.ALL,
             PolicyProcedures.ALL,
             RoleProcedures.ALL,

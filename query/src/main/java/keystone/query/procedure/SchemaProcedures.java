@@ -136,7 +136,14 @@ final class SchemaProcedures {
             .map(other -> describe(other, false, catalog)));
   }
 
-  static Unique asConstraint(Catalog.Key key) {
+  /** Keys are among them. */
+  static Stream<Unique> declaredConstraints(Catalog catalog) {
+    return Stream.concat(
+        catalog.keys().stream().map(SchemaProcedures::asConstraint),
+        catalog.declaredUniques().stream());
+  }
+
+  private static Unique asConstraint(Catalog.Key key) {
     ConstraintType type =
         new ConstraintType(
             key.saysKey() ? ConstraintType.Kind.KEY : ConstraintType.Kind.UNIQUE, false, List.of());

@@ -80,6 +80,8 @@ final class RandomProbes {
           "MATCH (a:~L {id: 1}), (b:~L {id: 7}) MATCH p = allShortestPaths((a)~E(*..3)(b)) RETURN count(p)",
           "MATCH p = ANY SHORTEST (a:~L {id: ~K}) ((~B)~E()(~B)){1,3} (b~B) RETURN b.id, length(p)",
           "MATCH (n:~L) RETURN n.v AS v UNION MATCH (~B)~E(e)(~B) RETURN e.w AS v",
+          "CALL db.schema.visualization() YIELD relationships UNWIND relationships AS r RETURN startNode(r).name, type(r), endNode(r).name",
+          "UNWIND [1] AS i OPTIONAL CALL db.index.fulltext.queryNodes('notes', 'word~K') YIELD node RETURN valueType(node.v)",
           "CALL db.schema.nodeTypeProperties() YIELD nodeLabels RETURN count(*)",
           "CALL db.schema.relTypeProperties() YIELD relType RETURN count(*)");
 
