@@ -64,12 +64,21 @@ final class Apoc {
       Apoc call = new Apoc(function, arguments, environment, growth);
       return switch (requireNonNull(function.apocFamily())) {
         case TEXT -> ApocText.apply(call);
-        case UTIL -> ApocText.digest(call);
+        case UTIL ->
+            function == ScalarFunction.UTIL_VALIDATE_PREDICATE
+                ? call.validate()
+                : ApocText.digest(call);
         case COLL -> ApocLists.apply(call);
         case MAP -> ApocMaps.apply(call);
         case CONVERT -> ApocJson.apply(call);
       };
     }
+  }
+
+  private Object validate() {
+    Guard.check(
+        "function `apoc.util.validatePredicate`", value(0), value(1), value(2), environment);
+    return true;
   }
 
   KeystoneException failure(@Nullable String why) {

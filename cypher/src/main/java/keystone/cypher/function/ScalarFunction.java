@@ -120,6 +120,7 @@ public enum ScalarFunction {
   TEXT_LPAD("apoc.text.lpad(STRING, INTEGER, STRING?): STRING"),
   TEXT_RPAD("apoc.text.rpad(STRING, INTEGER, STRING?): STRING"),
 
+  UTIL_VALIDATE_PREDICATE("apoc.util.validatePredicate(BOOLEAN, STRING, LIST): BOOLEAN"),
   UTIL_MD5("apoc.util.md5(LIST): STRING"),
   UTIL_SHA1("apoc.util.sha1(LIST): STRING"),
   UTIL_SHA256("apoc.util.sha256(LIST): STRING"),

@@ -21,6 +21,7 @@ public final class Procedures {
             FullTextProcedures.ALL,
             FeedProcedures.ALL,
             GdsProcedures.ALL,
+            GuardProcedures.ALL,
             IndexProcedures.ALL,
             List.of(SchemaDiagram.DEFINITION, VertexMerge.DEFINITION),
             MetaProcedures.ALL,
