@@ -24,7 +24,8 @@ final class Apoc {
     UTIL,
     COLL,
     MAP,
-    CONVERT;
+    CONVERT,
+    DATE;
 
     static @Nullable Family of(String name) {
       return name.startsWith("apoc.")
@@ -70,6 +71,7 @@ final class Apoc {
                 : ApocText.digest(call);
         case COLL -> ApocLists.apply(call);
         case MAP -> ApocMaps.apply(call);
+        case DATE -> ApocDates.convertFormat(call);
         case CONVERT -> ApocJson.apply(call);
       };
     }

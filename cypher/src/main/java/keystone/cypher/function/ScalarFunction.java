@@ -160,6 +160,7 @@ public enum ScalarFunction {
   MAP_FROM_PAIRS("apoc.map.fromPairs(LIST): MAP"),
   MAP_FROM_LISTS("apoc.map.fromLists(LIST, LIST): MAP"),
 
+  DATE_CONVERT_FORMAT("apoc.date.convertFormat(STRING, STRING, STRING?): STRING"),
   CONVERT_TO_JSON("apoc.convert.toJson(ANY): STRING"),
   CONVERT_FROM_JSON_MAP("apoc.convert.fromJsonMap(STRING): MAP"),
   CONVERT_FROM_JSON_LIST("apoc.convert.fromJsonList(STRING): LIST"),
