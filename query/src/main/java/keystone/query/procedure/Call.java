@@ -8,8 +8,11 @@ import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
+import keystone.model.value.EdgeValue;
 import keystone.model.value.ValueType;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
@@ -83,6 +86,15 @@ record Call(Execution execution, List<@Nullable Object> arguments, Set<String> r
       return list.stream().map(String.class::cast).toList();
     }
     throw Columns.mismatch("strings that are not empty", argument(index));
+  }
+
+  /** Sets properties of a vertex or an edge. */
+  void patch(@Nullable Object element, PropertyMap patch) {
+    switch (element) {
+      case VertexId vertex -> execution.mutations().update(vertex, patch, false);
+      case EdgeValue edge -> execution.mutations().update(edge, patch, false);
+      case null, default -> throw Columns.mismatch("a node or a relationship", element);
+    }
   }
 
   /** False if it was left out. */
