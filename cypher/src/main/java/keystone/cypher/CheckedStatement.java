@@ -27,6 +27,20 @@ public record CheckedStatement(
     int expandedSize,
     Positions positions) {
 
+  /** The same, to be planned for a transaction in which others have written, and may go on to. */
+  public CheckedStatement asPartOfBatch() {
+    return new CheckedStatement(
+        mode,
+        disabled,
+        statement,
+        parameters,
+        nameParameters,
+        writes,
+        true,
+        expandedSize,
+        positions);
+  }
+
   /** The same, with one more optimisation turned off. */
   public CheckedStatement without(Optimisation optimisation) {
     Set<Optimisation> more = EnumSet.of(optimisation);

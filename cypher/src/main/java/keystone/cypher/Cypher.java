@@ -3,6 +3,7 @@ package keystone.cypher;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Query;
 import keystone.cypher.ast.Statement;
@@ -27,7 +28,16 @@ public final class Cypher {
   /** The same, with procedures, and the labels or types that each of its name parameters gives. */
   public static CheckedStatement compile(
       String text, Map<String, Optional<List<String>>> names, Procedure.Finder procedures) {
-    Parsed parsed = StatementParser.parse(text, names, procedures);
+    return compile(text, names, procedures, Set.of());
+  }
+
+  /** The same, with the parameters that may hold vertices or edges, as no client's do. */
+  public static CheckedStatement compile(
+      String text,
+      Map<String, Optional<List<String>>> names,
+      Procedure.Finder procedures,
+      Set<String> withElements) {
+    Parsed parsed = StatementParser.parse(text, names, procedures, withElements);
     Statement statement = parsed.statement();
     boolean writes = true;
     boolean batches = false;

@@ -28,7 +28,7 @@ record DynamicNamesStatement(
     boolean explains)
     implements PreparedStatement {
   /** A variant is planned on the statement's own thread, where this takes about 4 ms. */
-  private static final int MAX_TEXT_CHARS = 8192;
+  static final int MAX_TEXT_CHARS = 8192;
 
   DynamicNamesStatement {
     if (text.length() > MAX_TEXT_CHARS) {

@@ -26,6 +26,7 @@ public final class QueryEngine {
 
   private final Editions editions = Editions.withoutCutoffs();
 
+  private final InnerStatements inner = new InnerStatements(editions);
   // By text, or by variant.
   private final Cache<Object, PreparedStatement> cache =
       Caffeine.newBuilder()
@@ -64,7 +65,7 @@ public final class QueryEngine {
   }
 
   /** An estimate of a statement's syntax tree and plan. */
-  private static int sizeBytes(String text, int expandedSize) {
+  static int sizeBytes(String text, int expandedSize) {
     return 4096 + Math.max(48 * text.length(), 32 * expandedSize);
   }
 
@@ -80,10 +81,10 @@ public final class QueryEngine {
                 this,
                 text,
                 checked.nameParameters(),
-                new QueryStatement(redacted, checked, query, catalog, editions, sizeBytes),
+                new QueryStatement(redacted, checked, query, catalog, editions, inner, sizeBytes),
                 checked.mode() == Mode.EXPLAIN);
         case Query query ->
-            new QueryStatement(redacted, checked, query, catalog, editions, sizeBytes);
+            new QueryStatement(redacted, checked, query, catalog, editions, inner, sizeBytes);
         case SchemaCommand command when checked.mode() == Mode.RUN ->
             new SchemaStatement(redacted, command);
         case SchemaCommand _ ->

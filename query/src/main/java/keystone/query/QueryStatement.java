@@ -16,6 +16,7 @@ import keystone.query.PreparedStatement.Kind;
 import keystone.query.batch.Batch;
 import keystone.query.execution.CreationStamps;
 import keystone.query.execution.Execution;
+import keystone.query.execution.InnerStatement;
 import keystone.query.execution.Profile;
 import keystone.query.graph.Graph;
 import keystone.query.plan.Explanation;
@@ -37,6 +38,7 @@ final class QueryStatement implements PreparedStatement {
   private final List<String> columns;
   private final Purpose purpose;
   private final int sizeBytes;
+  private final InnerStatement.Compiler inner;
   private final Plans plans;
   private final Plans unmerged;
   private volatile boolean sumsFloats;
@@ -47,9 +49,11 @@ final class QueryStatement implements PreparedStatement {
       Query query,
       Catalog catalog,
       Editions editions,
+      InnerStatement.Compiler inner,
       int sizeBytes) {
     this.redactedText = redactedText;
     this.sizeBytes = sizeBytes;
+    this.inner = inner;
     this.statement = statement;
     this.columns = query.columns();
     this.purpose = Purpose.of(statement, query);
@@ -151,10 +155,8 @@ final class QueryStatement implements PreparedStatement {
     Profile profile = isProfiled() ? new Profile() : null;
     boolean writes = kind() == Kind.WRITE || kind() == Kind.READ_WRITE;
     try (Execution execution =
-        new Execution(graph, plan.constantCount(), profile, writes, statement.batches())) {
-      for (int i = 0; i < plan.parameters().size(); i++) {
-        execution.setConstant(i, parameters.get(plan.parameters().get(i)));
-      }
+        new Execution(graph, inner, plan.constantCount(), profile, writes, statement.batches())) {
+      setParameters(execution, plan, parameters);
       Batch start = new Batch(1, plan.pipeline().slotCount());
       plan.pipeline().run(execution, start, new ResultWriter(execution, plan, sink));
       return new Summary(
@@ -162,6 +164,12 @@ final class QueryStatement implements PreparedStatement {
           null,
           profile == null ? null : Explanation.of(plan, columns, profile),
           plan.warnings(execution.newestCatalog()));
+    }
+  }
+
+  static void setParameters(Execution execution, Plan plan, Map<String, ?> parameters) {
+    for (int i = 0; i < plan.parameters().size(); i++) {
+      execution.setConstant(i, parameters.get(plan.parameters().get(i)));
     }
   }
 

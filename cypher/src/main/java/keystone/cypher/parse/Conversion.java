@@ -13,10 +13,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import keystone.cypher.TokenNames;
+import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Procedure;
+import keystone.cypher.ast.Projection;
+import keystone.cypher.ast.Query;
 import keystone.cypher.ast.StatementText;
+import keystone.cypher.function.ScalarFunction;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
@@ -35,6 +39,7 @@ final class Conversion {
   private final StatementText text;
   private final Positions positions;
   private final Procedure.Finder procedures;
+  private final Set<String> withElements;
   private final Map<String, Optional<List<String>>> givenNames;
   private final Set<String> propertyNames = new HashSet<>();
   private int height;
@@ -47,7 +52,9 @@ final class Conversion {
       StatementText text,
       Positions positions,
       Map<String, Optional<List<String>>> givenNames,
-      Procedure.Finder procedures) {
+      Procedure.Finder procedures,
+      Set<String> withElements) {
+    this.withElements = withElements;
     this.procedures = procedures;
     this.text = text;
     this.givenNames = givenNames;
@@ -65,7 +72,19 @@ final class Conversion {
   Expression parameter(Cypher25Parser.ParameterContext context) {
     String name = name(context.parameterName());
     parameters.add(name);
-    return new Expression.Parameter(name);
+    Expression value = new Expression.Parameter(name);
+    if (!withElements.contains(name)) {
+      return value;
+    }
+    // The planner takes a parameter for plain data, which no write can change, but not a subquery.
+    Clause result =
+        new Clause.Return(
+            Projection.of(false, List.of(new Projection.Item(value, hiddenName(value), true))));
+    return new Expression.FunctionCall(
+        ScalarFunction.HEAD,
+        List.of(
+            new Expression.Subquery(
+                Expression.SubqueryKind.COLLECT, new Query.Single(List.of(result)))));
   }
 
   /** Gives a node the position at which this part of the raw tree starts. */

@@ -36,7 +36,10 @@ public final class StatementParser {
 
   /** The statement's tree, or a {@link KeystoneException} that says where the text goes wrong. */
   public static Parsed parse(
-      String text, Map<String, Optional<List<String>>> names, Procedure.Finder procedures) {
+      String text,
+      Map<String, Optional<List<String>>> names,
+      Procedure.Finder procedures,
+      Set<String> withElements) {
     if (text.length() > Limits.TEXT_CHARS) {
       throw Limits.exceeded("characters", Limits.TEXT_CHARS, "; pass large values as parameters");
     }
@@ -53,7 +56,7 @@ public final class StatementParser {
     Mode mode = readOptions(tokens, disabled, positions);
     StatementsContext tree = parseTree(tokens, positions);
 
-    Conversion conversion = new Conversion(source, positions, names, procedures);
+    Conversion conversion = new Conversion(source, positions, names, procedures, withElements);
     if (tree.statement().size() > 1) {
       throw conversion.invalid(
           tree.statement(1),

@@ -9,7 +9,7 @@ public final class Constants {
 
   private final @Nullable Object[] values;
 
-  Constants(int count) {
+  public Constants(int count) {
     values = new Object[count];
     Arrays.fill(values, UNSET);
   }

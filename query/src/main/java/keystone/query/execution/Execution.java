@@ -42,6 +42,7 @@ public final class Execution implements Environment, AutoCloseable {
   private static final int MAX_SIDE_BY_SIDE_ROWS = 256;
 
   private final Graph first;
+  private final InnerStatement.Compiler compiler;
 
   private final @Nullable Profile profile;
   private final Memory memory;
@@ -67,6 +68,7 @@ public final class Execution implements Environment, AutoCloseable {
    */
   public Execution(
       Graph graph,
+      InnerStatement.Compiler compiler,
       int constantCount,
       @Nullable Profile profile,
       boolean writes,
@@ -74,6 +76,7 @@ public final class Execution implements Environment, AutoCloseable {
     this.statementWrites = writes;
     this.mayWrite = writes && !inBatches;
     this.first = graph;
+    this.compiler = compiler;
     this.graph = graph;
     this.constants = new Constants(constantCount);
     this.profile = profile;
@@ -331,6 +334,10 @@ public final class Execution implements Environment, AutoCloseable {
   /** Has every name that the statement has made, in any of its transactions. */
   public Catalog newestCatalog() {
     return ofBatches == null ? catalog() : ofBatches;
+  }
+
+  public InnerStatement.Compiler compiler() {
+    return compiler;
   }
 
   public Batches batches() {

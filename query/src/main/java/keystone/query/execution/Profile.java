@@ -46,6 +46,7 @@ public final class Profile {
   private final IdentityHashMap<Step, Counts> byStep = new IdentityHashMap<>();
   private final StagePlans stagePlans = new StagePlans();
   private Counts current = new Counts();
+  private boolean inOneStep;
 
   public Counts of(Step step) {
     return byStep.computeIfAbsent(step, _ -> new Counts());
@@ -64,6 +65,21 @@ public final class Profile {
     }
   }
 
+  /** Runs steps that the plan does not show. What they do counts for the step that is running. */
+  public static void asOneStep(Execution execution, Runnable steps) {
+    Profile profile = execution.profile();
+    if (profile == null || profile.inOneStep) {
+      steps.run();
+      return;
+    }
+    profile.inOneStep = true;
+    try {
+      steps.run();
+    } finally {
+      profile.inOneStep = false;
+    }
+  }
+
   /** The different plans that a stage ran. */
   public List<Pipeline> plansOf(Replanned stage) {
     return stagePlans.of(stage);
@@ -75,6 +91,9 @@ public final class Profile {
   }
 
   Sink open(Step step, UnaryOperator<Sink> open, Sink next) {
+    if (inOneStep) {
+      return open.apply(next);
+    }
     Counts counts = of(step);
     Sink counting =
         new Sink() {

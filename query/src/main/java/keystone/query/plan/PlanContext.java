@@ -109,7 +109,9 @@ final class PlanContext {
     this.writes = statement.writes() || statement.batches();
     this.onlyReads = !writes && Mentions.of(query).procedures.isEmpty();
     this.deleteIsOnlyWrite =
-        query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
+        !statement.batches()
+            && query instanceof Query.Single(var clauses)
+            && deleteIsOnlyWrite(clauses);
     this.mayMeetDeleted = statement.batches() || (Mentions.of(query).deletes && !deleteIsOnlyWrite);
   }
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param read the columns that the query uses
  */
-record Call(Execution execution, List<@Nullable Object> arguments, Set<String> read) {
+record Call(
+    Procedure procedure, Execution execution, List<@Nullable Object> arguments, Set<String> read) {
   static Call checked(
       Procedure procedure,
       Execution execution,
@@ -41,7 +42,12 @@ record Call(Execution execution, List<@Nullable Object> arguments, Set<String> r
         throw Columns.mismatch(expected + " for " + parameter.name(), argument);
       }
     }
-    return new Call(execution, arguments, read);
+    return new Call(procedure, execution, arguments, read);
+  }
+
+  KeystoneException failure(String why) {
+    return new KeystoneException(
+        ErrorCode.PROCEDURE_CALL_FAILED, procedure.name() + "() failed: " + why);
   }
 
   /** With the transaction's own changes. */

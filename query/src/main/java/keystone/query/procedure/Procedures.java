@@ -16,6 +16,7 @@ public final class Procedures {
 
   static {
     Stream.of(
+            AtomicProcedures.ALL,
             CheckpointProcedures.ALL,
             ExpiryProcedures.ALL,
             FullTextProcedures.ALL,
