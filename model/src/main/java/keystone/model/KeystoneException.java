@@ -1,5 +1,7 @@
 package keystone.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.jspecify.annotations.Nullable;
 
 /** A failure that is reported to the client, by code and message. */
@@ -67,6 +69,11 @@ public class KeystoneException extends RuntimeException {
           true;
       default -> false;
     };
+  }
+
+  /** A library may have cut a character in the message, and no value may hold half of one. */
+  public String messageAsValue() {
+    return new String(getMessage().getBytes(UTF_8), UTF_8);
   }
 
   @Override

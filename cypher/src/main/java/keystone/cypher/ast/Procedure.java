@@ -27,6 +27,8 @@ public record Procedure(String name, List<Field> parameters, List<Field> results
     READ_SYSTEM,
     /** Changes vertices and edges, in any way. */
     WRITE,
+    /** The same, in transactions of its own. */
+    BATCHES,
     /** Changes which edges are kept or how, so it counts as a write to the graph. */
     SCHEMA,
     /** Changes users, teams or the like. */

@@ -31,6 +31,8 @@ final class CallChecker {
     if (procedure.access() == Procedure.Access.SCHEMA
         || procedure.access() == Procedure.Access.WRITE) {
       checker.noteWrite(call);
+    } else if (procedure.access() == Procedure.Access.BATCHES) {
+      checker.noteBatches(call);
     } else if (procedure.administers()) {
       checker.requireOutsideExpression(call);
     }

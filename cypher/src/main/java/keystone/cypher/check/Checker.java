@@ -40,11 +40,11 @@ public final class Checker {
     Query checked =
         new QueryChecker(this, QueryChecker.Place.STATEMENT).check(query, new Scope()).query();
     if (firstBatched != null && query instanceof Query.Union) {
-      throw positions.invalid(firstBatched, "CALL { } IN TRANSACTIONS cannot be in a UNION");
+      throw positions.invalid(firstBatched, nameOf(firstBatched) + " cannot be in a UNION");
     }
     if (firstBatched != null && writesOutsideBatches) {
       throw positions.unsupported(
-          firstBatched, "A write outside CALL { } IN TRANSACTIONS, in the same statement,");
+          firstBatched, "A write outside " + nameOf(firstBatched) + ", in the same statement,");
     }
     return checked;
   }
@@ -72,13 +72,29 @@ public final class Checker {
     writesOutsideBatches |= !inBatch;
   }
 
+  /** Notes a call of a procedure that writes in transactions of its own. */
+  void noteBatches(Clause.CallProcedure call) {
+    noteBatched(call);
+    writes = true;
+  }
+
+  private void noteBatched(Clause call) {
+    if (openCalls + openExpressions > 0) {
+      throw positions.invalid(call, nameOf(call) + " cannot be inside a subquery");
+    }
+    firstBatched = firstBatched == null ? call : firstBatched;
+  }
+
+  private static String nameOf(Clause batched) {
+    return batched instanceof Clause.CallProcedure call
+        ? call.procedure().name()
+        : "CALL { } IN TRANSACTIONS";
+  }
+
   /** Checks the query of a CALL. */
   QueryChecker.Result checkInCall(Clause.CallSubquery call, Query query, Scope imported) {
     if (call.batching() != null) {
-      if (openCalls + openExpressions > 0) {
-        throw positions.invalid(call, "CALL { } IN TRANSACTIONS cannot be inside a subquery");
-      }
-      firstBatched = firstBatched == null ? call : firstBatched;
+      noteBatched(call);
       inBatch = true;
     }
     openCalls++;

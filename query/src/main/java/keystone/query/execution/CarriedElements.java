@@ -14,7 +14,9 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.EdgeValue;
+import keystone.query.batch.Columns;
 import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings vertices and edges that one transaction read up to date in another. Any of them may have
@@ -43,6 +45,14 @@ public final class CarriedElements {
       found.readEdges();
     }
     return columns;
+  }
+
+  /** Whether there is a vertex or an edge in a value, at any depth. */
+  public static boolean areIn(Execution execution, @Nullable Object value) {
+    boolean[] found = {false};
+    Vertices.forEach(
+        execution, new Column[] {Columns.filled(value, 1)}, _ -> found[0] = true, _ -> {});
+    return found[0];
   }
 
   private void readEdges() {

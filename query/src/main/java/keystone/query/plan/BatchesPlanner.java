@@ -3,6 +3,7 @@ package keystone.query.plan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
@@ -26,32 +27,54 @@ final class BatchesPlanner {
 
   /** Leaves the statement's columns in scope. */
   void plan(Clause.CallSubquery call, Clause.Batching batching, List<Clause> rest) {
+    plan(call, call.query().columns(), batching, planner -> planner.call(call), rest);
+  }
+
+  /** The same for a procedure that commits by itself. It is called for one row at a time. */
+  void plan(Clause.CallProcedure call, List<Clause> rest) {
+    context.propertyToWrite(LabelMarks.CREATION_STAMP);
+    plan(
+        call,
+        call.yields().stream().map(Clause.Yield::variable).toList(),
+        new Clause.Batching(
+            new Expression.Literal(1L), new Expression.Literal(0L), Clause.OnError.FAIL, null),
+        planner -> planner.call(call),
+        rest);
+  }
+
+  private void plan(
+      Clause call,
+      List<String> results,
+      Clause.Batching batching,
+      Consumer<QueryPlanner> body,
+      List<Clause> rest) {
     Map<String, Binding> variables = new LinkedHashMap<>(builder.scope.variables());
     List<Evaluator> carried = variables.values().stream().map(Binding::value).toList();
-
     Constant size = builder.constant(batching.rows());
     Constant retrySeconds = builder.constant(batching.retrySeconds());
     InTransactionsStep.Call each =
         new InTransactionsStep.Call(
-            eachBatch(call, variables),
-            call.query().columns().size(),
+            eachBatch(call, results, body, variables),
+            results.size(),
             size,
             retrySeconds,
             batching.onError(),
-            batching.status() != null);
+            batching.status() != null,
+            call instanceof Clause.CallProcedure);
+
     List<String> columns = new Query.Single(rest).columns();
     int[] slots = columns.stream().mapToInt(_ -> builder.newSlot()).toArray();
     Stage after = null;
     if (!rest.isEmpty()) {
       // Which label identifies a new vertex may differ from one batch to the next.
-      Stream.concat(call.query().columns().stream(), Stream.ofNullable(batching.status()))
+      Stream.concat(results.stream(), Stream.ofNullable(batching.status()))
           .forEach(name -> variables.put(name, unknown()));
       after =
           new PlannedStage(
               context,
               variables,
               stage -> {
-                stage.setAfterWrite(Mentions.of(call.query()).writes);
+                stage.setAfterWrite(Mentions.of(new Query.Single(List.of(call))).writes);
                 return new QueryPlanner(stage).plan(new Query.Single(rest));
               });
     }
@@ -70,7 +93,11 @@ final class BatchesPlanner {
   }
 
   /** Its input ends in the number of the row, and its output starts with that. */
-  private Stage eachBatch(Clause.CallSubquery call, Map<String, Binding> variables) {
+  private Stage eachBatch(
+      Clause call,
+      List<String> results,
+      Consumer<QueryPlanner> body,
+      Map<String, Binding> variables) {
     String row = context.hiddenName();
     Map<String, Binding> inputs = new LinkedHashMap<>(variables);
     inputs.put(row, unknown());
@@ -80,8 +107,8 @@ final class BatchesPlanner {
         stage -> {
           QueryPlanner planner = new QueryPlanner(stage);
           planner.noteLabelChanges(call);
-          planner.call(call);
-          return Stream.concat(Stream.of(row), call.query().columns().stream())
+          body.accept(planner);
+          return Stream.concat(Stream.of(row), results.stream())
               .map(name -> (Binding) new Binding.Value(stage.scope.get(name).value()))
               .toList();
         });

@@ -20,7 +20,10 @@ public record Purpose(
     Mentions mentions = Mentions.of(query);
     boolean isCommand =
         mentions.procedures.stream()
-            .anyMatch(each -> each.administers() && each.access() != Procedure.Access.WRITE);
+            .anyMatch(each ->
+                each.administers()
+                    && each.access() != Procedure.Access.WRITE
+                    && each.access() != Procedure.Access.BATCHES);
     // Beside batches, administrative calls act at once.
     if (statement.writes() || (statement.batches() && mentions.writes)) {
       Kind kind = query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
@@ -42,7 +45,7 @@ public record Purpose(
   private static boolean isSystemCall(Procedure procedure) {
     return switch (procedure.access()) {
       case READ_SYSTEM, SCHEMA, WRITE_SYSTEM -> true;
-      case READ, WRITE, TERMINATE -> false;
+      case READ, WRITE, BATCHES, TERMINATE -> false;
     };
   }
 }

@@ -12,6 +12,7 @@ import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Query;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
@@ -82,6 +83,11 @@ final class QueryPlanner {
         case Clause.Foreach foreach -> foreach(foreach);
         case Clause.CallSubquery call when call.batching() != null -> {
           new BatchesPlanner(builder).plan(call, call.batching(), List.copyOf(rest));
+          return;
+        }
+        case Clause.CallProcedure call
+            when call.procedure().access() == Procedure.Access.BATCHES -> {
+          new BatchesPlanner(builder).plan(call, List.copyOf(rest));
           return;
         }
         case Clause.CallSubquery call -> call(call);
@@ -312,16 +318,18 @@ final class QueryPlanner {
     }
   }
 
-  private void call(Clause.CallProcedure call) {
+  void call(Clause.CallProcedure call) {
     builder.context.noteProcedure();
-    if (call.procedure().administers()) {
+    boolean writesHere =
+        call.procedure().administers() && call.procedure().access() != Procedure.Access.BATCHES;
+    if (writesHere) {
       builder.markWritten();
     }
     List<Evaluator> arguments = call.arguments().stream().map(builder::compile).toList();
     List<String> columns = call.procedure().columns();
     int[] slots = columns.stream().mapToInt(_ -> builder.newSlot()).toArray();
     ProcedureStep step = new ProcedureStep(call.procedure(), arguments, slots);
-    if (call.procedure().administers()) {
+    if (writesHere) {
       builder.add(new AdministrativeStep(step));
       builder.markWritten();
     } else {

@@ -24,7 +24,7 @@ public final class Procedures {
             GdsProcedures.ALL,
             GuardProcedures.ALL,
             IndexProcedures.ALL,
-            List.of(SchemaDiagram.DEFINITION, VertexMerge.DEFINITION),
+            List.of(Iterate.DEFINITION, SchemaDiagram.DEFINITION, VertexMerge.DEFINITION),
             MetaProcedures.ALL,
             PolicyProcedures.ALL,
             RoleProcedures.ALL,

@@ -36,7 +36,7 @@ final class Signatures {
     String mode =
         switch (procedure.access()) {
           case READ -> "READ";
-          case WRITE -> "WRITE";
+          case WRITE, BATCHES -> "WRITE";
           case SCHEMA -> "SCHEMA";
           case READ_SYSTEM, WRITE_SYSTEM, TERMINATE -> "DBMS";
         };

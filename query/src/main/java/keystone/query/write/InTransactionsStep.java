@@ -1,6 +1,5 @@
 package keystone.query.write;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -59,6 +58,8 @@ public final class InTransactionsStep implements Step {
    *
    * @param stage is given the variables and the number of the row, and gives that number and its
    *     columns
+   * @param commitsItself whether the stage begins transactions of its own. It then runs just once,
+   *     and reads a version that has the batches before it
    */
   public record Call(
       Stage stage,
@@ -66,7 +67,8 @@ public final class InTransactionsStep implements Step {
       Constant rows,
       Constant retrySeconds,
       Clause.OnError onError,
-      boolean reports) {}
+      boolean reports,
+      boolean commitsItself) {}
 
   /**
    * Makes the step.
@@ -222,8 +224,12 @@ public final class InTransactionsStep implements Step {
       rows.setEach(held, committedMoves.appliedTo(rows.columns(held)));
       List<Batch> results = new ArrayList<>();
       try {
-        execution.count(
-            commitWithRetries(graph -> execution.within(graph, () -> write(rows, results))));
+        Batches.Work work = graph -> execution.within(graph, () -> write(rows, results));
+        if (call.commitsItself) {
+          batches.readLatest(work::run);
+        } else {
+          execution.count(commitWithRetries(work));
+        }
       } catch (KeystoneException e) {
         // Any other failure would drop good rows, and might do so for every later batch.
         if (call.onError == Clause.OnError.FAIL || !e.isFaultOfData()) {
@@ -231,8 +237,8 @@ public final class InTransactionsStep implements Step {
         }
         execution.checkpoint();
         broken = call.onError == Clause.OnError.BREAK;
-        // The message becomes a value, and a library may have cut a character in it.
-        keepWithNulls(rows, status(true, new String(e.getMessage().getBytes(UTF_8), UTF_8)));
+
+        keepWithNulls(rows, status(true, e.messageAsValue()));
         return;
       }
       committedMoves.addAll(movesOfBatch);
