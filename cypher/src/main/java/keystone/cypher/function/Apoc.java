@@ -25,7 +25,8 @@ final class Apoc {
     COLL,
     MAP,
     CONVERT,
-    DATE;
+    DATE,
+    PATH;
 
     static @Nullable Family of(String name) {
       return name.startsWith("apoc.")
@@ -72,6 +73,7 @@ final class Apoc {
         case COLL -> ApocLists.apply(call);
         case MAP -> ApocMaps.apply(call);
         case DATE -> ApocDates.convertFormat(call);
+        case PATH -> ApocPaths.apply(call);
         case CONVERT -> ApocJson.apply(call);
       };
     }

@@ -160,6 +160,10 @@ public enum ScalarFunction {
   MAP_FROM_PAIRS("apoc.map.fromPairs(LIST): MAP"),
   MAP_FROM_LISTS("apoc.map.fromLists(LIST, LIST): MAP"),
 
+  PATH_CREATE("apoc.path.create(NODE, LIST?): PATH"),
+  PATH_SLICE("apoc.path.slice(PATH, INTEGER?, INTEGER?): PATH"),
+  PATH_COMBINE("apoc.path.combine(PATH, PATH): PATH"),
+  PATH_ELEMENTS("apoc.path.elements(PATH): LIST"),
   DATE_CONVERT_FORMAT("apoc.date.convertFormat(STRING, STRING, STRING?): STRING"),
   CONVERT_TO_JSON("apoc.convert.toJson(ANY): STRING"),
   CONVERT_FROM_JSON_MAP("apoc.convert.fromJsonMap(STRING): MAP"),

@@ -1,6 +1,7 @@
 package keystone.model.catalog;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -138,5 +139,12 @@ public final class LabelMarks {
                   + " removed from one, and a node can have only one such label")
               .formatted(label));
     }
+  }
+
+  /** The identifying labels whose vertices may have other labels. */
+  public static BitSet carriers(Catalog catalog) {
+    BitSet carriers = new BitSet();
+    all(catalog.labels(), catalog.properties()).forEach(mark -> carriers.set(mark.carrier()));
+    return carriers;
   }
 }

@@ -112,7 +112,7 @@ final class GraphCounts {
   /** The same, without zeros. Only labels whose vertices may differ, or be hidden, are read. */
   Map<End, Long> byEnd() {
     Map<End, Long> counts = new HashMap<>();
-    BitSet carriers = carriers(catalog);
+    BitSet carriers = LabelMarks.carriers(catalog);
     int[] used = byType().keySet().stream().mapToInt(catalog.types()::token).toArray();
     for (int label = 0; label < catalog.labels().names().size(); label++) {
       if (carriers.get(label) || execution.graph().visibility().hidesAnything()) {
@@ -129,14 +129,6 @@ final class GraphCounts {
       }
     }
     return counts;
-  }
-
-  /** The identifying labels whose vertices may have other labels. */
-  static BitSet carriers(Catalog catalog) {
-    BitSet carriers = new BitSet();
-    LabelMarks.all(catalog.labels(), catalog.properties())
-        .forEach(mark -> carriers.set(mark.carrier()));
-    return carriers;
   }
 
   private void addByVertex(int label, Map<End, Long> counts) {

@@ -69,7 +69,7 @@ final class GraphSample {
     long maxEdges = number("maxRels", DEFAULT_EDGES);
     this.edgeLimit = first(maxEdges < 1 ? Long.MAX_VALUE : maxEdges);
     List<LabelMarks.Mark> marks = LabelMarks.all(catalog.labels(), catalog.properties());
-    this.carriers = GraphCounts.carriers(catalog);
+    this.carriers = LabelMarks.carriers(catalog);
     IntStream.range(0, catalog.labels().names().size()).forEach(label -> sample(label, List.of()));
     marks.forEach(mark -> sample(mark.carrier(), GraphCounts.having(mark)));
     Projection ends = new Projection(true, false, new int[0], false, false);

@@ -26,6 +26,7 @@ public final class Procedures {
             IndexProcedures.ALL,
             List.of(Iterate.DEFINITION, SchemaDiagram.DEFINITION, VertexMerge.DEFINITION),
             MetaProcedures.ALL,
+            PathProcedures.ALL,
             PolicyProcedures.ALL,
             RoleProcedures.ALL,
             SchemaProcedures.ALL,

@@ -82,6 +82,10 @@ final class RandomProbes {
           "MATCH (n:~L) RETURN n.v AS v UNION MATCH (~B)~E(e)(~B) RETURN e.w AS v",
           "CALL db.schema.visualization() YIELD relationships UNWIND relationships AS r RETURN startNode(r).name, type(r), endNode(r).name",
           "UNWIND [1] AS i OPTIONAL CALL db.index.fulltext.queryNodes('notes', 'word~K') YIELD node RETURN valueType(node.v)",
+          "MATCH (a:~L {id: ~K}) CALL apoc.path.subgraphNodes(a, {labelFilter: '-~L', relationshipFilter: '~T>|<~T'}) YIELD node RETURN node.v",
+          "MATCH (a:~L {id: ~K}) CALL apoc.path.expandConfig(a, {maxLevel: 2, labelFilter: '>~L', bfs: false}) YIELD path RETURN [e IN relationships(path) | e.w]",
+          "MATCH (a:~L {id: ~K}) CALL apoc.path.subgraphAll(a, {maxLevel: 2}) YIELD nodes, relationships RETURN size(nodes), size(relationships)",
+          "CALL apoc.path.subgraphNodes(~I, {maxLevel: 1}) YIELD node RETURN node.v",
           "CALL db.schema.nodeTypeProperties() YIELD nodeLabels RETURN count(*)",
           "CALL db.schema.relTypeProperties() YIELD relType RETURN count(*)");
 
@@ -105,6 +109,8 @@ final class RandomProbes {
           "MATCH (a:~L {id: ~K}), (b~B {id: ~K}) MERGE (a)-[e:~T]->(b) RETURN e.w",
           "MATCH (a:~L {id: ~K}) MERGE (a)-[e:~T {w: 99}]->(:~L {id: ~K}) RETURN count(*)",
           "MATCH (a:~L {id: ~K}) MERGE (a)-[e:~T]->(b) RETURN e.w",
+          "MATCH (n~B {id: ~K}) CALL apoc.atomic.add(n, 'v', 1) YIELD newValue RETURN newValue",
+          "MATCH (a:~L {id: ~K}) CALL apoc.atomic.update(a, 'v', 'COUNT { (n)~E()(~B) }') YIELD newValue RETURN newValue",
           "MATCH (a:~L) SET a.v = COUNT { (a)~E()(~B) }",
           "MATCH (a:~L {id: ~K}) FOREACH (e IN [(a)~E(f)(~B) | f] | SET e.w = 1)");
 
