@@ -152,7 +152,7 @@ final class QueryStatement implements PreparedStatement {
     }
 
     graph.noteNamed(plan.matchedLabels(), plan.unknownNames());
-    Profile profile = isProfiled() ? new Profile() : null;
+    Profile profile = isProfiled() ? new Profile(graph) : null;
     boolean writes = kind() == Kind.WRITE || kind() == Kind.READ_WRITE;
     try (Execution execution =
         new Execution(graph, inner, plan.constantCount(), profile, writes, statement.batches())) {

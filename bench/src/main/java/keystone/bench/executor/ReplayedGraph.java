@@ -152,6 +152,11 @@ final class ReplayedGraph implements Graph {
   }
 
   @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public Instant realTime() {
     return Instant.EPOCH;
   }

@@ -198,7 +198,10 @@ final class Interpreter implements AutoCloseable {
             line.append("  ")
                 .append(name)
                 .append(": ")
-                .append(ValueText.printable(ValueText.plain(value))));
+                .append(
+                    name.equals("Time")
+                        ? String.format(Locale.ROOT, "%.3f ms", value.asLong() / 1e6)
+                        : ValueText.printable(ValueText.plain(value))));
     (format == Format.TABLE ? out : err).println(line);
     plan.children().forEach(child -> printPlan(child, indent + "  "));
   }

@@ -525,6 +525,11 @@ public final class Attempt implements Graph {
   }
 
   @Override
+  public long nowNanos() {
+    return services.loop().nowNanos();
+  }
+
+  @Override
   public RandomGenerator random() {
     return inputs.random();
   }

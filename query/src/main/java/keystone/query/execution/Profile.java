@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import keystone.model.read.ReadInput;
 import keystone.model.read.Rows;
 import keystone.query.batch.Batch;
+import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,16 @@ public final class Profile {
     private long rowsRead;
     private long nodesAsked;
     private long coldReads;
+    private long nanos;
 
     /** The rows that it passed on. A weighted row counts once. */
     public long rows() {
       return rows;
+    }
+
+    /** The time in it, with its waits for reads, and without the time in other steps. */
+    public long nanos() {
+      return nanos;
     }
 
     public long rowsRead() {
@@ -45,8 +52,27 @@ public final class Profile {
 
   private final IdentityHashMap<Step, Counts> byStep = new IdentityHashMap<>();
   private final StagePlans stagePlans = new StagePlans();
-  private Counts current = new Counts();
+  private final Graph graph;
+  private final Counts ofResults = new Counts();
+  private Counts current = ofResults;
+  private long sinceNanos;
   private boolean inOneStep;
+
+  public Profile(Graph graph) {
+    this.graph = graph;
+    this.sinceNanos = graph.nowNanos();
+  }
+
+  /** Those of handing rows to the client, and of whatever else is no step's. */
+  public Counts ofResults() {
+    switchTo(current);
+    return ofResults;
+  }
+
+  /** Times would tell a limited user of what is hidden, as counts of reads would. */
+  public boolean showsTimes() {
+    return !graph.visibility().hidesAnything();
+  }
 
   public Counts of(Step step) {
     return byStep.computeIfAbsent(step, _ -> new Counts());
@@ -116,9 +142,9 @@ public final class Profile {
     Counts shared = current;
     return () -> {
       Counts own = current;
-      current = shared;
+      switchTo(shared);
       passTurn.run();
-      current = own;
+      switchTo(own);
     };
   }
 
@@ -155,25 +181,32 @@ public final class Profile {
     };
   }
 
+  private void switchTo(Counts next) {
+    long nowNanos = graph.nowNanos();
+    current.nanos += nowNanos - sinceNanos;
+    sinceNanos = nowNanos;
+    current = next;
+  }
+
   private Sink chargedTo(Counts counts, Sink sink) {
     return new Sink() {
       @Override
       public boolean accept(Batch batch) {
         Counts caller = current;
-        current = counts;
+        switchTo(counts);
         try {
           return sink.accept(batch);
         } finally {
-          current = caller;
+          switchTo(caller);
         }
       }
 
       @Override
       public void finish() {
         Counts caller = current;
-        current = counts;
+        switchTo(counts);
         sink.finish();
-        current = caller;
+        switchTo(caller);
       }
     };
   }

@@ -160,6 +160,9 @@ public interface Graph {
 
   Instant realTime();
 
+  /** A clock for lengths of time, which never goes back. */
+  long nowNanos();
+
   /** The source of {@code rand()} and {@code randomUUID()}. A replay gives the same sequence. */
   RandomGenerator random();
 

@@ -27,12 +27,13 @@ public final class Explanation {
   public static Map<String, Object> of(Plan plan, List<String> columns, @Nullable Profile profile) {
     Explanation explanation = new Explanation(plan, profile);
     List<Map<String, Object>> input = explanation.describe(plan.pipeline());
-    Map<String, Object> root =
-        node("ProduceResults", Map.of("Details", String.join(", ", columns)), input);
+    Map<String, Object> arguments = new TreeMap<>(Map.of("Details", String.join(", ", columns)));
+    Map<String, Object> root = node("ProduceResults", arguments, input);
     root.put("identifiers", columns);
     if (profile != null) {
       root.put("rows", input.isEmpty() ? 1L : input.getFirst().getOrDefault("rows", 0L));
       root.put("dbHits", 0L);
+      addTime(profile, profile.ofResults(), root, arguments);
     }
     return root;
   }
@@ -78,8 +79,21 @@ public final class Explanation {
       arguments.putAll(counts.reading());
       node.put("rows", counts.rows());
       node.put("dbHits", counts.rowsRead());
+      addTime(profile, counts, node, arguments);
     }
     return node;
+  }
+
+  /** In nanoseconds, in both places where Neo4j's clients look. */
+  private static void addTime(
+      Profile profile,
+      Profile.Counts counts,
+      Map<String, Object> node,
+      Map<String, Object> arguments) {
+    if (profile.showsTimes()) {
+      node.put("time", counts.nanos());
+      arguments.put("Time", counts.nanos());
+    }
   }
 
   private List<Pipeline> plansOf(Replanned stage) {

@@ -1,7 +1,6 @@
 package keystone.query.procedure;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ final class IterateReport {
           "labelsRemoved", Counter.LABELS_REMOVED);
 
   private final Execution execution;
-  private final Instant start;
+  private final long startNanos;
   private final Memory.Reservation memory;
   private final Map<String, Long> errorsOfTries = new TreeMap<>();
   private final Map<String, Long> errorsOfBatches = new TreeMap<>();
@@ -47,7 +46,7 @@ final class IterateReport {
 
   IterateReport(Execution execution) {
     this.execution = execution;
-    this.start = execution.realTime();
+    this.startNanos = execution.graph().nowNanos();
     this.memory = execution.memory().scope();
   }
 
@@ -89,7 +88,7 @@ final class IterateReport {
     return List.of(
         all,
         total,
-        Duration.between(start, execution.realTime()).toSeconds(),
+        Duration.ofNanos(execution.graph().nowNanos() - startNanos).toSeconds(),
         committed,
         failed,
         failedBatches,

@@ -2,8 +2,6 @@ package keystone.query.write;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -246,15 +244,14 @@ public final class InTransactionsStep implements Step {
     }
 
     private Map<Counter, Long> commitWithRetries(Batches.Work work) {
-      Instant firstFailure = Instant.MIN;
+      long firstFailureNanos = 0;
       for (int failures = 1; ; failures++) {
         try {
           return batches.commit(work);
         } catch (KeystoneException e) {
-          Instant now = execution.realTime();
-          firstFailure = failures == 1 ? now : firstFailure;
-          if (!e.code().isTransient()
-              || Duration.between(firstFailure, now).toNanos() >= retryNanos) {
+          long nowNanos = execution.graph().nowNanos();
+          firstFailureNanos = failures == 1 ? nowNanos : firstFailureNanos;
+          if (!e.code().isTransient() || nowNanos - firstFailureNanos >= retryNanos) {
             throw e;
           }
         }

@@ -235,8 +235,13 @@ public final class MemoryGraph implements Graph, Management {
   }
 
   @Override
+  public long nowNanos() {
+    return database.elapsed.toNanos();
+  }
+
+  @Override
   public Instant realTime() {
-    return NOW.plus(database.elapsed);
+    return start;
   }
 
   @Override
