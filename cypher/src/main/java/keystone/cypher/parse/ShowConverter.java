@@ -37,7 +37,8 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.YieldClauseContext;
 /** Converts SHOW and TERMINATE into calls of the procedures that do their work. */
 final class ShowConverter {
   /** Long columns, which a SHOW without a YIELD leaves out. */
-  private static final Set<String> ONLY_IF_YIELDED = Set.of("createStatement");
+  private static final Set<String> ONLY_IF_YIELDED =
+      Set.of("createStatement", "parameters", "resourceInformation");
 
   private final Conversion conversion;
 

@@ -16,6 +16,7 @@ import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.AttemptMode;
 import keystone.proxy.management.AdministrativeCalls;
 import keystone.proxy.management.Roster;
+import keystone.proxy.management.ShownParameters;
 import keystone.proxy.transaction.ResultBuffer.Hold;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Stage;
@@ -43,6 +44,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private final long number;
   private String text = "";
   private String redactedText = "";
+  private Map<String, @Nullable Object> runningWith = Map.of();
   private @Nullable ProxyBatches batches;
   private @Nullable KeystoneException explained;
   private MemoryBudget.@Nullable Account clientMemory;
@@ -215,7 +217,9 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
         options.client().host(),
         options.client().agent(),
         identity.team(),
-        proxy);
+        proxy,
+        mayHoldPassword() ? Map.of() : ShownParameters.of(runningWith),
+        lifeline.describeWait());
   }
 
   private Summary timed(
@@ -223,12 +227,14 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       Map<String, @Nullable Object> parameters,
       RowSink sink,
       boolean autoCommit) {
+    runningWith = parameters;
     long startNanos = loop.nowNanos();
     try {
       return attempts.releases.addTo(execute(statement, parameters, sink, autoCommit));
     } catch (KeystoneException e) {
       throw explain(e);
     } finally {
+      runningWith = Map.of();
       attempts.client.clearance().settle();
       bill.addElapsed(loop.nowNanos() - startNanos);
     }
@@ -236,10 +242,15 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   /** A statement that could hold a password is withheld even from administrators. */
   private String shownText() {
-    String words = Strings.lowerAscii(new StatementText(text).unescaped());
-    return words.contains("setuser")
-        ? "(changes a user)"
-        : words.contains("password") ? redactedText : text;
+    return mentions("setuser") ? "(changes a user)" : mentions("password") ? redactedText : text;
+  }
+
+  private boolean mayHoldPassword() {
+    return mentions("setuser") || mentions("password");
+  }
+
+  private boolean mentions(String word) {
+    return Strings.lowerAscii(new StatementText(text).unescaped()).contains(word);
   }
 
   /** The one path of every statement. An auto-commit statement's tries include its commit. */

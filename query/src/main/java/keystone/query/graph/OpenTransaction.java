@@ -10,6 +10,8 @@ import keystone.model.Strings;
  *
  * @param query the text of its latest statement, or empty
  * @param cpuNanos in its proxy and in storage nodes
+ * @param parameters those of the statement that is running
+ * @param waiting what it waits for, or empty
  */
 public record OpenTransaction(
     String id,
@@ -24,8 +26,10 @@ public record OpenTransaction(
     String clientHost,
     String clientAgent,
     String team,
-    String proxy) {
-  /** Undoes {@link #values}. */
+    String proxy,
+    Map<?, ?> parameters,
+    Map<?, ?> waiting) {
+  /** Undoes {@link #values}. A proxy of release 0.3 leaves out the last two. */
   public static OpenTransaction of(List<?> values) {
     Iterator<?> in = values.iterator();
     return new OpenTransaction(
@@ -41,7 +45,9 @@ public record OpenTransaction(
         (String) in.next(),
         (String) in.next(),
         (String) in.next(),
-        (String) in.next());
+        (String) in.next(),
+        in.hasNext() ? (Map<?, ?>) in.next() : Map.of(),
+        in.hasNext() ? (Map<?, ?>) in.next() : Map.of());
   }
 
   /** Its fields, with a query of at most so many characters, and without metadata of more bytes. */
@@ -59,6 +65,8 @@ public record OpenTransaction(
         clientHost,
         clientAgent,
         team,
-        proxy);
+        proxy,
+        parameters,
+        waiting);
   }
 }

@@ -25,7 +25,7 @@ final class TransactionProcedures {
                   + " username: STRING, currentQuery: STRING, status: STRING, startTime: DATE_TIME,"
                   + " elapsedTime: DURATION, metaData: MAP, cpuTime: DURATION,"
                   + " estimatedUsedHeapMemory: INTEGER, clientAddress: STRING, userAgent: STRING,"
-                  + " team: STRING, proxy: STRING)",
+                  + " team: STRING, proxy: STRING, parameters: MAP, resourceInformation: MAP)",
               "What SHOW TRANSACTIONS calls.",
               TransactionProcedures::show),
           Definition.of(
@@ -79,7 +79,9 @@ final class TransactionProcedures {
         open.clientHost(),
         open.clientAgent(),
         open.team(),
-        open.proxy());
+        open.proxy(),
+        open.parameters(),
+        open.waiting());
   }
 
   private static List<?> cost(StatementCost cost) {
