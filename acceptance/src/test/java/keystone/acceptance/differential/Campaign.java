@@ -23,6 +23,7 @@ final class Campaign {
   private static final int CORNERS_PER_UPDATE = 6;
   private static final int SEQUENCES_PER_UPDATE = 6;
   private static final int LABEL_QUERIES_PER_UPDATE = 4;
+  private static final int CALLS_PER_UPDATE = 2;
 
   static final int SEQUENCES_PER_SEED = UPDATES * SEQUENCES_PER_UPDATE;
 
@@ -33,7 +34,8 @@ final class Campaign {
               + QUERIES_PER_UPDATE
               + CORNERS_PER_UPDATE
               + SEQUENCES_PER_UPDATE
-              + LABEL_QUERIES_PER_UPDATE);
+              + LABEL_QUERIES_PER_UPDATE
+              + CALLS_PER_UPDATE);
 
   private static final Probe WHOLE_GRAPH =
       new Probe(
@@ -68,6 +70,7 @@ final class Campaign {
 
     RandomUpdate updates = new RandomUpdate(dice, graph);
     Dice more = new Dice(~seed);
+    Dice calls = new Dice(seed << Integer.SIZE);
     for (int i = 0; i < UPDATES; i++) {
       Stream.generate(() -> RandomQuery.generate(dice.fork()))
           .limit(QUERIES_PER_UPDATE)
@@ -86,6 +89,9 @@ final class Campaign {
       RandomLabels labels = new RandomLabels(more.fork());
       Stream.generate(labels::query)
           .limit(LABEL_QUERIES_PER_UPDATE)
+          .forEach(query -> compareRead(seed, query));
+      Stream.generate(() -> RandomCalls.generate(calls.fork()))
+          .limit(CALLS_PER_UPDATE)
           .forEach(query -> compareRead(seed, query));
       Probe creation = labels.creation();
       verdicts.agree("seed " + seed, undone(seed, creation).differenceFromNeo4j(creation.text()));

@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import keystone.acceptance.Servers;
 import keystone.acceptance.differential.Verdicts.Verdict;
 import keystone.bench.system.Neo4jServer;
@@ -37,6 +39,8 @@ class DifferentialTest {
   private static final int EDGE_IDS_PER_SEED = 40;
   private static final int REWRITES_PER_SEED = 40;
   private static final int MERGES_PER_SEED = 100;
+  private static final int APOC_GRAPHS_PER_SEED = 10;
+  private static final int APOC_READS_PER_GRAPH = 10;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
   private final long first = Long.getLong("differential.firstSeed", 1);
@@ -194,7 +198,7 @@ class DifferentialTest {
   }
 
   @Test
-  void mergesAgreeWithApoc() throws IOException {
+  void proceduresAgreeWithApoc() throws IOException {
     try (Servers servers = Servers.start(Neo4jServer.Release.WITH_APOC)) {
       for (Driver driver : List.of(servers.keystone(), servers.neo4j())) {
         driver.executableQuery("CREATE CONSTRAINT FOR (v:K) REQUIRE v.id IS UNIQUE").execute();
@@ -207,6 +211,43 @@ class DifferentialTest {
               .as("seed %d: %s", seed, merge)
               .containsExactlyInAnyOrderElementsOf(outcomeOf(merge, servers.neo4j()));
         }
+        for (int i = 0; i < APOC_GRAPHS_PER_SEED; i++) {
+          compareCalls(servers, dice, "seed " + seed);
+        }
+      }
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
+    }
+  }
+
+  private void compareCalls(Servers servers, Dice dice, String context) {
+    Map<String, Object> graph = RandomApoc.graph(dice);
+    List<String> statements = new ArrayList<>();
+    Stream.generate(() -> RandomApoc.read(dice))
+        .limit(APOC_READS_PER_GRAPH)
+        .forEach(statements::add);
+    statements.addAll(
+        List.of(
+            RandomApoc.write(dice), RandomApoc.STATE, RandomApoc.write(dice), RandomApoc.STATE));
+    try (Session ours = servers.keystone().session();
+        Session theirs = servers.neo4j().session()) {
+      List.of(ours, theirs).forEach(session -> replaceGraph(session, graph));
+      for (String statement : statements) {
+        List<String> found =
+            rowsOrRefusal(ours, dice.maybe(30, "CYPHER disable=all ") + statement, Map.of());
+        List<String> expected = rowsOrRefusal(theirs, statement, Map.of());
+        if (!found.stream().sorted().toList().equals(expected.stream().sorted().toList())) {
+          verdicts.agree(
+              context,
+              Optional.of(
+                  "%s on %s%n  APOC:     %s%n  Keystone: %s"
+                      .formatted(
+                          statement.equals(RandomApoc.STATE)
+                              ? statements.subList(APOC_READS_PER_GRAPH, statements.size())
+                              : statement,
+                          graph,
+                          expected,
+                          found)));
+        }
       }
     }
   }
@@ -214,22 +255,28 @@ class DifferentialTest {
   /** Its rows or its refusal, and the graph that it leaves. */
   private static List<String> outcomeOf(RandomMerge merge, Driver driver) {
     try (Session session = driver.session()) {
-      session.run("MATCH (v) DETACH DELETE v").consume();
-      session.run(RandomMerge.GRAPH, merge.parameters()).consume();
-      List<String> outcome = new ArrayList<>();
-      try {
-        outcome.addAll(
-            session
-                .run(merge.statement(), merge.parameters())
-                .list(row -> row.values().toString()));
-      } catch (ClientException e) {
-        assertThat(e.code())
-            .as(e.getMessage())
-            .containsAnyOf("ProcedureCallFailed", "ConstraintValidationFailed", "EntityNotFound");
-        outcome.add("refused");
-      }
+      replaceGraph(session, merge.parameters());
+      List<String> outcome =
+          new ArrayList<>(rowsOrRefusal(session, merge.statement(), merge.parameters()));
       outcome.addAll(session.run(merge.result()).list(row -> row.values().toString()));
       return outcome;
+    }
+  }
+
+  private static void replaceGraph(Session session, Map<String, Object> parameters) {
+    session.run("MATCH (v) DETACH DELETE v").consume();
+    session.run(RandomMerge.GRAPH, parameters).consume();
+  }
+
+  private static List<String> rowsOrRefusal(
+      Session session, String statement, Map<String, Object> parameters) {
+    try {
+      return session.run(statement, parameters).list(row -> row.values().toString());
+    } catch (ClientException e) {
+      assertThat(e.code())
+          .as("%s: %s", statement, e.getMessage())
+          .containsAnyOf("ProcedureCallFailed", "ConstraintValidationFailed", "EntityNotFound");
+      return List.of("refused");
     }
   }
 

@@ -18,7 +18,10 @@ final class RandomBatches {
             .replace("?", Integer.toString(dice.below(3)))
             .replace(
                 "#",
-                "IN TRANSACTIONS" + dice.of("", " OF 1 ROW", " OF 2 ROWS", " OF $one + 2 ROWS")),
+                "IN TRANSACTIONS" + dice.of("", " OF 1 ROW", " OF 2 ROWS", " OF $one + 2 ROWS"))
+            .replace(
+                "ON ERROR",
+                "ON ERROR" + dice.of("", " RETRY THEN", " RETRY FOR $one SECONDS THEN")),
         false);
   }
 }
