@@ -23,9 +23,9 @@ public final class Diagram {
     this.execution = execution;
   }
 
-  /** There is one for each label. */
+  /** There is one for each label. No stored vertex without a label has a text as its key. */
   public VertexId vertex(String label, Map<String, Object> values) {
-    VertexId vertex = VertexId.of(Catalog.UNLABELLED, "\0diagram " + label);
+    VertexId vertex = VertexId.of(Catalog.UNLABELLED, label);
     labels.put(vertex, label);
     add(vertex, values);
     execution.entities().markGone(vertex);

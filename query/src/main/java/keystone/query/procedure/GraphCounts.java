@@ -22,6 +22,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.query.execution.Execution;
 import keystone.query.graph.Read;
+import keystone.query.read.EdgeTotal;
 import keystone.query.read.Sweep;
 
 /** Exact counts by label and by type. None is kept, so storage nodes count each time. */
@@ -117,18 +118,21 @@ final class GraphCounts {
     for (int label = 0; label < catalog.labels().names().size(); label++) {
       if (carriers.get(label) || execution.graph().visibility().hidesAnything()) {
         addByVertex(label, counts);
-      } else if (label != Catalog.UNLABELLED && vertices(label, List.of()) > 0) {
-        for (int type : used) {
-          for (Direction side : List.of(Direction.OUT, Direction.IN)) {
-            add(
-                counts,
-                new End(catalog.labels().name(label), type, side == Direction.OUT),
-                count(ReadSpec.EdgeScan.counting(type, new ReadSpec.Halves(label, side))));
-          }
-        }
+      } else if (label != Catalog.UNLABELLED) {
+        addTotals(label, Direction.OUT, used, counts);
+        addTotals(label, Direction.IN, used, counts);
       }
     }
     return counts;
+  }
+
+  private void addTotals(int label, Direction side, int[] types, Map<End, Long> counts) {
+    long left = new EdgeTotal(label, side, new int[0]).count(execution);
+    for (int i = 0; left > 0 && i < types.length; i++) {
+      long edges = new EdgeTotal(label, side, new int[] {types[i]}).count(execution);
+      add(counts, new End(catalog.labels().name(label), types[i], side == Direction.OUT), edges);
+      left -= edges;
+    }
   }
 
   private void addByVertex(int label, Map<End, Long> counts) {
