@@ -51,10 +51,11 @@ final class SchemaDiagram {
     Map<String, List<String>> indexes = indexes();
     Map<String, List<String>> constraints = constraints();
     Map<String, VertexId> vertices = new TreeMap<>();
-    Stream.of(counts.byLabel().keySet(), indexes.keySet(), constraints.keySet())
-        .flatMap(Set::stream)
+    Stream<String> declared =
+        Stream.concat(indexes.keySet().stream(), constraints.keySet().stream())
+            .filter(call.visibility()::listsLabel);
+    Stream.concat(counts.byLabel().keySet().stream(), declared)
         .distinct()
-        .filter(call.visibility()::listsLabel)
         .forEach(label ->
             vertices.put(
                 label,
