@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
+import keystone.model.VertexId;
 import keystone.model.io.Level;
 import keystone.proxy.access.UserSet;
 import keystone.proxy.cluster.Absences;
@@ -52,6 +53,7 @@ public final class Activity {
   private static final String TRANSACTIONS = "transactions";
   private static final String TERMINATE = "terminate";
   private static final String COSTS = "costs";
+  private static final String HOT_VERTICES = "hot";
   private static final String FAILED_BUILD = "build";
 
   /** The rows of the proxies that answered, and the failure of any that did not. */
@@ -73,6 +75,7 @@ public final class Activity {
 
   private final Roster roster = new Roster();
   private final StatementCosts costs = new StatementCosts();
+  private final HotVertices hot = new HotVertices();
   private final AtomicReference<CompletableFuture<Boolean>> lastTurn =
       new AtomicReference<>(CompletableFuture.completedFuture(true));
   private final Loop home;
@@ -93,6 +96,11 @@ public final class Activity {
   /** Through this proxy. */
   public StatementCosts costs() {
     return costs;
+  }
+
+  /** Through this proxy. */
+  public HotVertices hotVertices() {
+    return hot;
   }
 
   List<OpenTransaction> transactions(UserSet users, Lifeline lifeline) {
@@ -165,15 +173,32 @@ public final class Activity {
 
   /** One team's, or with null all, the costliest first. */
   List<StatementCost> costsOf(@Nullable String team, Lifeline lifeline) {
+    return sumOfAll(COSTS, team, lifeline);
+  }
+
+  /** The conflicts that one team, or with null all, has lost at each vertex. */
+  Map<VertexId, Long> conflictsOf(@Nullable String team, Lifeline lifeline) {
+    if (!others.have(Level.THIRD)) {
+      throw new KeystoneException(
+          ErrorCode.UNSUPPORTED, "Hot vertices can be listed once the upgrade has been finalized");
+    }
+    return HotVertices.byVertex(sumOfAll(HOT_VERTICES, team, lifeline));
+  }
+
+  private StatementCosts tableFor(Object question) {
+    return question.equals(COSTS) ? costs : hot.losses;
+  }
+
+  private List<StatementCost> sumOfAll(String table, @Nullable String team, Lifeline lifeline) {
     Answers answers =
         ask(
                 absences.census(home.nowNanos()).present(),
-                _ -> Arrays.<@Nullable Object>asList(COSTS, team),
+                _ -> Arrays.<@Nullable Object>asList(table, team),
                 lifeline)
             .requireWhole();
     return StatementCost.sum(
         Stream.concat(
-            costs.list(team, lifeline.loop().epochMillis()).stream(),
+            tableFor(table).list(team, lifeline.loop().epochMillis()).stream(),
             answers.rows().map(StatementCost::of)));
   }
 
@@ -231,9 +256,9 @@ public final class Activity {
 
   private byte[] answer(byte[] asked) {
     List<?> question = decode(asked).getFirst();
-    if (question.getFirst().equals(COSTS)) {
+    if (question.getFirst().equals(COSTS) || question.getFirst().equals(HOT_VERTICES)) {
       return encode(
-          costs.list((String) question.get(1), home.epochMillis()).stream()
+          tableFor(question.getFirst()).list((String) question.get(1), home.epochMillis()).stream()
               .map(StatementCost::values));
     }
     if (question.getFirst().equals(FAILED_BUILD)) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.VertexId;
 import keystone.model.access.AccessPolicy;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
@@ -48,6 +49,7 @@ import keystone.query.graph.StatementCost;
 import keystone.query.graph.Teams;
 import keystone.query.graph.Users;
 import keystone.wire.directory.Accounts;
+import org.jspecify.annotations.Nullable;
 
 /** A client's changes to the schema, users and teams, within its rights, and with an audit line. */
 record ClientManagement(ManagementServices services, Attempt attempt, ClientContext caller)
@@ -142,12 +144,18 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
 
   @Override
   public List<StatementCost> statementCosts() {
+    return services.activity().costsOf(teamShown(), caller.lifeline());
+  }
+
+  @Override
+  public Map<VertexId, Long> lostConflicts() {
+    return services.activity().conflictsOf(teamShown(), caller.lifeline());
+  }
+
+  /** Null for all. */
+  private @Nullable String teamShown() {
     UserSet users = usersShown();
-    return services
-        .activity()
-        .costsOf(
-            users.others() && users.exceptions().isEmpty() ? null : caller.identity().team(),
-            caller.lifeline());
+    return users.others() && users.exceptions().isEmpty() ? null : caller.identity().team();
   }
 
   @Override

@@ -179,6 +179,13 @@ final class AttemptSeries {
           return work.get();
         } catch (RetryReason reason) {
           long ranNanos = graph.loop().nowNanos() - begunNanos;
+          if (reason instanceof Conflict lost) {
+            services
+                .management()
+                .activity()
+                .hotVertices()
+                .note(lost, client.identity().team(), graph.loop().epochMillis());
+          }
           retries = retries == null ? new RetryPolicy(graph.loop()) : retries;
           awaitRetry(retries, reason, ranNanos, combining);
         } catch (IdempotencyKey.Unfinished unfinished) {

@@ -2,9 +2,11 @@ package keystone.query.graph;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 import keystone.query.gds.ProjectedGraphs;
@@ -68,6 +70,11 @@ public interface Management {
    */
   default List<StatementCost> statementCosts() {
     return List.of();
+  }
+
+  /** How many conflicts the same teams have lately lost at each of the busiest vertices. */
+  default Map<VertexId, Long> lostConflicts() {
+    return Map.of();
   }
 
   /** The cluster's open transactions that the user may see. */

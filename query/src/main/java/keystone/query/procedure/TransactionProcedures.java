@@ -4,13 +4,19 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Procedure.Access;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.VertexId;
 import keystone.model.value.CypherDuration;
 import keystone.query.batch.Columns;
+import keystone.query.execution.CreationStamps;
 import keystone.query.graph.OpenTransaction;
 import keystone.query.graph.StatementCost;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +41,11 @@ final class TransactionProcedures {
               "What each team's statements have cost in the last 10 to 20 minutes.",
               call -> call.management().statementCosts().stream().map(TransactionProcedures::cost)),
           Definition.of(
+              Access.READ,
+              "keystone.hotVertices() (node: NODE, conflicts: INTEGER)",
+              "The vertices at which most conflicts were lost in the last 10 to 20 minutes.",
+              TransactionProcedures::hotVertices),
+          Definition.of(
               Access.TERMINATE,
               "keystone.terminateTransactions(ids: STRING|LIST OR NULL)"
                   + " (transactionId: STRING OR NULL, message: STRING)",
@@ -53,6 +64,23 @@ final class TransactionProcedures {
     return all.stream()
         .filter(open -> !unwanted.contains(open.id()))
         .map(TransactionProcedures::row);
+  }
+
+  private static Stream<List<?>> hotVertices(Call call) {
+    if (call.visibility().hidesAnything()) {
+      // A conflict at a vertex that shows may have been over a property or an edge that does not.
+      throw new KeystoneException(
+          ErrorCode.FORBIDDEN, "Only a user who may read the whole graph may list hot vertices");
+    }
+    Map<VertexId, Long> conflicts = call.management().lostConflicts();
+    return CreationStamps.stampsOf(call.execution(), List.copyOf(conflicts.keySet()))
+        .keySet()
+        .stream()
+        .sorted(
+            Comparator.comparing((VertexId vertex) -> conflicts.getOrDefault(vertex, 0L))
+                .reversed()
+                .thenComparing(Comparator.naturalOrder()))
+        .map(vertex -> List.of(vertex, conflicts.getOrDefault(vertex, 0L)));
   }
 
   private static Stream<List<?>> terminate(Call call) {

@@ -88,6 +88,21 @@ final class LibraryCallsTest {
   }
 
   @Test
+  void theVertexThatRivalsUpdateIsListedAsHotUntilItIsDeleted() {
+    String hot =
+        "CALL keystone.hotVertices() YIELD node, conflicts RETURN node.id, conflicts >= 11";
+    db.user("ana", "GRANT MATCH {balance} ON GRAPH *");
+    db.root("MATCH (a:Account) SET a.balance = a.balance + 1");
+    assertThat(db.root(hot)).isEmpty();
+
+    race("MATCH (a:Account {id: 3}) SET a.balance = a.balance + 1 CREATE (a)-[:PAID]->(:Shop)");
+
+    assertThat(db.root(hot)).isEqualTo("[3, true]");
+    assertThat(db.as("ana", hot)).startsWith("FORBIDDEN");
+    assertThat(db.root("MATCH (a:Account {id: 3}) DETACH DELETE a", hot)).isEmpty();
+  }
+
+  @Test
   void rivalBackfillsLoseNoUpdate() {
     assertThat(race(BACKFILL.replace("a.tier = 1", "a.balance = a.balance + 1")))
         .containsOnly("[5, 0]");
