@@ -320,7 +320,8 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
           : new AttemptMode.AutoCommit(commit.deletes());
     }
     if (attempts.hasIdempotencyKey()) {
-      throw KeystoneException.unsupported("An idempotency key for CALL { } IN TRANSACTIONS");
+      throw KeystoneException.unsupported(
+          "An idempotency key for a statement that commits in batches");
     }
     batches =
         new ProxyBatches(

@@ -190,7 +190,7 @@ public interface Graph {
   default Batches batches() {
     throw new KeystoneException(
         ErrorCode.NOT_AUTO_COMMIT,
-        "A statement with CALL { } IN TRANSACTIONS can only run in an auto-commit transaction");
+        "A statement with CALL { } IN TRANSACTIONS or apoc.periodic.iterate can only run in an auto-commit transaction");
   }
 
   default Management management() {
