@@ -55,4 +55,6 @@ A walk pays a round for each level of each row, and a depth-first one for each s
 would then lose their early end under a `LIMIT`.
 
 The diagram first took 886 ms on 26 labels, since it counted each type at each label in a round of its own. It now asks for a label's total
-first, and stops when that is used up.
+first, and stops when that is used up, which took 200 ms.
+
+With 32 clients on one vertex, `atomic.add` ran 707 times a second and `SET` 742 times, in one run of 3 s each.
