@@ -119,12 +119,13 @@ final class RandomApoc {
   }
 
   private String edges() {
-    return dice.of("R", "R>", "<R", "R|S", "R>|<S", "<R|S", ">", "<", "S>|Absent", "R>|S>");
+    return dice.of("R", "R>", "<R", "R|S", "R>|<S", "<R|S", ">", "<", "S>|Absent", "S|", "R>|S>");
   }
 
   private String labels() {
     return dice.of(
-        "*", "*", "K|L", "+K", "-X", "/X", ">L", "K|>X", "K:X|L", "-K:X", "/L|>K", "-L|/X");
+        "*", "*", "K|L", "+K", "-X", "/X", ">L", "K|>X", "K:X|L", "-K:X", "/L|>K", "-L|/X", "-X|K",
+        "/X|L");
   }
 
   private String date() {

@@ -30,7 +30,11 @@ public record EdgeFilter(@Nullable Set<Integer> outgoing, @Nullable Set<Integer>
 
   /** An empty text allows every edge, and an arrow alone every type. */
   public static EdgeFilter parse(String text, NameLookup names) {
-    List<String> items = Stream.of(text.split("\\|", -1)).map(String::strip).toList();
+    List<String> items =
+        Stream.of(text.split("\\|", -1))
+            .map(String::strip)
+            .filter(item -> !item.isEmpty() || text.isBlank())
+            .toList();
     return new EdgeFilter(types(items, '<', names), types(items, '>', names));
   }
 
@@ -38,7 +42,7 @@ public record EdgeFilter(@Nullable Set<Integer> outgoing, @Nullable Set<Integer>
     Set<Integer> types = new TreeSet<>();
     for (String item : items) {
       if (item.indexOf(otherWay) < 0 || (item.indexOf('<') >= 0 && item.indexOf('>') >= 0)) {
-        String name = item.replaceAll("[<>:]", "").strip();
+        String name = item.replaceAll("[<>:`]", "").strip();
         if (name.isEmpty()) {
           return null;
         }

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,10 @@ public record VertexFilter<T>(
             .filter(each -> !each.isEmpty())
             .toList()) {
       boolean signed = "+-/>".indexOf(item.charAt(0)) >= 0;
+      if (item.substring(signed ? 1 : 0).replace(":", "").isBlank()) {
+        throw new KeystoneException(
+            ErrorCode.PROCEDURE_CALL_FAILED, "A label filter has an item without a label");
+      }
       bySign
           .computeIfAbsent(signed ? item.charAt(0) : '+', _ -> new ArrayList<>())
           .add(
