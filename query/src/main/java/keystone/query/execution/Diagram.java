@@ -3,7 +3,6 @@ package keystone.query.execution;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -45,7 +44,8 @@ public final class Diagram {
   }
 
   List<String> labelsOf(VertexId vertex) {
-    return Stream.ofNullable(labels.get(vertex)).toList();
+    String label = labels.get(vertex);
+    return label == null ? List.of() : List.of(label);
   }
 
   private void add(Object element, Map<String, Object> values) {

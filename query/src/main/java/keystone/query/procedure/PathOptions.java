@@ -174,10 +174,9 @@ final class PathOptions {
       }
     }
     for (Object item : items) {
-      if (item instanceof String id
-          && execution.vertexOfElementId(id) instanceof VertexId vertex
-          && execution.names().isLabel(vertex.label())) {
-        named.put(id, vertex);
+      VertexId vertex = item instanceof String id ? execution.vertexOfElementId(id) : null;
+      if (vertex != null && execution.names().isLabel(vertex.label())) {
+        named.put(item, vertex);
       }
     }
     if (!named.isEmpty()) {
