@@ -73,6 +73,18 @@ final class KeyedCommandTest {
       CALL gds.degree.write('all', {writeProperty: 'degree'})
       CALL gds.pageRank.write('all', {writeProperty: 'rank'})
       CALL gds.nodeSimilarity.write('all', {writeProperty: 'score', writeRelationshipType: 'LIKE'})
+      CREATE (:Meter {n: 1, s: 'a', l: [1]})-[:FEEDS]->(:Pipe)
+      MATCH (m:Meter) CALL apoc.atomic.add(m, 'n', 1) YIELD newValue RETURN 1
+      MATCH (m:Meter) CALL apoc.atomic.subtract(m, 'n', 1) YIELD newValue RETURN 1
+      MATCH (m:Meter) CALL apoc.atomic.update(m, 'n', 'n.n') YIELD newValue RETURN 1
+      MATCH (m:Meter) CALL apoc.atomic.concat(m, 's', 'b') YIELD newValue RETURN 1
+      MATCH (m:Meter) CALL apoc.atomic.insert(m, 'l', 0, 2) YIELD newValue RETURN 1
+      MATCH (m:Meter) CALL apoc.atomic.remove(m, 'l', 0) YIELD newValue RETURN 1
+      MATCH (m:Meter)-[r]->() CALL apoc.lock.nodes([m])
+      MATCH (m:Meter)-[r]->() CALL apoc.lock.rels([r])
+      MATCH (m:Meter)-[r]->() CALL apoc.lock.all([m], [r])
+      MATCH (m:Meter)-[r]->() CALL apoc.lock.read.nodes([m])
+      MATCH (m:Meter)-[r]->() CALL apoc.lock.read.rels([r])
       MATCH (s:Shop) WITH collect(s) AS shops CALL apoc.refactor.mergeNodes(shops) YIELD node RETURN 1
       """
           .lines()
@@ -105,7 +117,9 @@ final class KeyedCommandTest {
     String names = secured.root("SHOW PROCEDURES YIELD name");
     assertThat(
             Stream.of(names.substring(1, names.length() - 1).split("]\\["))
-                .filter(name -> requireNonNull(Procedures.named(name)).administers()))
+                .filter(name -> requireNonNull(Procedures.named(name)).administers())
+                // Batches refuse a key, as LibraryCallsTest shows.
+                .filter(name -> !name.equals("apoc.periodic.iterate")))
         .isNotEmpty()
         .allMatch(name -> CHANGES.stream().anyMatch(change -> change.contains(name)));
   }
