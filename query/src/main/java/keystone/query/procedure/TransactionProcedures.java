@@ -63,7 +63,7 @@ final class TransactionProcedures {
     }
     return all.stream()
         .filter(open -> !unwanted.contains(open.id()))
-        .map(TransactionProcedures::row);
+        .map(open -> row(open, showsParameters(call, open)));
   }
 
   private static Stream<List<?>> hotVertices(Call call) {
@@ -93,7 +93,14 @@ final class TransactionProcedures {
                     : "Transaction not found."));
   }
 
-  private static List<?> row(OpenTransaction open) {
+  /** Another user's parameters may hold what is hidden from this one. */
+  private static boolean showsParameters(Call call, OpenTransaction open) {
+    return call.read().contains("parameters")
+        && (open.user().equals(call.execution().graph().userName())
+            || !call.visibility().hidesAnything());
+  }
+
+  private static List<?> row(OpenTransaction open, boolean withParameters) {
     return List.of(
         open.id(),
         open.user(),
@@ -108,7 +115,7 @@ final class TransactionProcedures {
         open.clientAgent(),
         open.team(),
         open.proxy(),
-        open.parameters(),
+        withParameters ? open.parameters() : Map.of(),
         open.waiting());
   }
 

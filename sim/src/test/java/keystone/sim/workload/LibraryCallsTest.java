@@ -173,6 +173,7 @@ final class LibraryCallsTest {
   void aWaitingStatementSaysForWhatButShowsNoPassword() {
     String show =
         "SHOW TRANSACTIONS YIELD parameters AS p, resourceInformation AS r WHERE r.waitingFor IS NOT NULL RETURN DISTINCT p";
+    db.user("ana", "GRANT MATCH {id} ON GRAPH *", "GRANT SHOW TRANSACTION (*) ON DATABASE *");
     OpenTransaction holder = db.begin("root");
     holder.run("MATCH (a:Account {id: 1}) CALL apoc.lock.nodes([a])");
     String update = "MATCH (a:Account {id: 1}) SET a.balance = a.balance + $x";
@@ -181,6 +182,7 @@ final class LibraryCallsTest {
         start(1, TransactionOptions.DEFAULT, update + ", a.password = 'x'", Map.of("x", 2L));
 
     assertThat(db.root(show)).contains("[{x=1}]", "[{}]").doesNotContain("x=2");
+    assertThat(db.as("ana", show)).isEqualTo("[{}]");
     assertThat(holder.commit() + cluster.await(plain) + cluster.await(secret)).isEqualTo("ok");
   }
 
