@@ -349,7 +349,6 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
 
   /** A transaction of the same user, with the same options. */
   private ProxyTransaction beginBatch() {
-
     ProxyTransaction batch =
         new ProxyTransaction(services, options, identity, attempts.client.clearance().forBatch());
     batch.attempts.meter.continueStatement();

@@ -48,7 +48,9 @@ public record LabelTest(
         case VertexId vertex -> truths.addBoolean(passes(vertex, entities));
         case EdgeValue edge ->
             truths.addBoolean(
-                entities.isDeleted(edge) ? test.matches(NAMELESS_TYPE) : types.get(edge.type()));
+                entities.isDeleted(edge) && entities.inDiagram(edge) == null
+                    ? test.matches(NAMELESS_TYPE)
+                    : types.get(edge.type()));
         case Object other -> throw Columns.mismatch("a node or a relationship", other);
       }
     }
@@ -62,7 +64,9 @@ public record LabelTest(
 
   private boolean passes(VertexId vertex, Entities entities) {
     if (entities.isDeleted(vertex)) {
-      return passesDeleted(test, vertex, entities);
+      return entities.inDiagram(vertex) == null
+          ? passesDeleted(test, vertex, entities)
+          : test.matches(entities.labels(vertex));
     }
     return unsure.get(vertex.label())
         ? test.matches(entities.labels(vertex))

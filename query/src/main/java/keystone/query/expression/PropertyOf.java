@@ -39,8 +39,9 @@ public record PropertyOf(Evaluator subject, PropertyName property, boolean nullI
     }
     ValueColumn values = new ValueColumn(subjects.size());
     for (int row = 0; row < subjects.size(); row++) {
-      Object drawn = entities.inDiagram(subjects.value(row));
-      Object value = drawn != null ? drawn : subjects.value(row);
+      Object holder = subjects.value(row);
+      Object drawn = entities.inDiagram(holder);
+      Object value = drawn != null ? drawn : holder;
       values.add(
           switch (value) {
             // No element has had the name, so even a deleted one can tell.

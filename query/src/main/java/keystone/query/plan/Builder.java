@@ -251,11 +251,12 @@ final class Builder {
       return source.get(variable);
     }
     Evaluator value = new ExpressionCompiler(this, source).compile(expression);
-    if (context.writes
-        && !inExpression
-        && !(value instanceof Slot)
-        && (Failures.mayFail(expression, source) || Failures.takesProperty(expression))) {
-      // Its failure undoes the statement's writes, so it is worked out even if nothing reads it.
+    boolean mayUndoWrites =
+        context.writes
+            && !inExpression
+            && (Failures.mayFail(expression, source) || Failures.takesProperty(expression));
+    if (!(value instanceof Slot) && (mayUndoWrites || Mentions.of(expression).guards)) {
+      // Its failure matters, so it is worked out even if nothing reads it.
       noteFallible();
       int slot = project(value, name);
       ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);

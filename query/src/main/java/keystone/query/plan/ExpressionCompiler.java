@@ -343,7 +343,9 @@ final class ExpressionCompiler {
               subject instanceof VertexId vertex
                   ? entities.isDeleted(vertex)
                   : subject instanceof EdgeValue edge && entities.isDeleted(edge);
-          values[0] = deleted && emptyIfDeleted.test(subject) ? Map.of() : entities.asMap(subject);
+          boolean isEmpty =
+              deleted && emptyIfDeleted.test(subject) && entities.inDiagram(subject) == null;
+          values[0] = isEmpty ? Map.of() : entities.asMap(subject);
           return function.apply(values, execution);
         };
     return folded(new Call(compiled, onMap, true, true, false), compiled);

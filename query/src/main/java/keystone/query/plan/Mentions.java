@@ -11,6 +11,7 @@ import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
+import keystone.cypher.function.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class Mentions {
 
   boolean deletes;
 
+  /** Whether it calls a function whose purpose is to fail. */
+  boolean guards;
+
   final Set<Procedure> procedures = new LinkedHashSet<>();
 
   static Mentions of(Expression expression) {
@@ -56,7 +60,10 @@ final class Mentions {
       }
       case Expression.Variable(String name) -> variables.add(name);
       case Expression.Property property -> properties.add(property.key());
-      case Expression.FunctionCall(var function, _) -> unrepeatable |= !function.deterministic();
+      case Expression.FunctionCall(var function, _) -> {
+        unrepeatable |= !function.deterministic();
+        guards |= function == ScalarFunction.UTIL_VALIDATE_PREDICATE;
+      }
       case Expression.ListComprehension _,
           Expression.Quantified _,
           Expression.Reduce _,

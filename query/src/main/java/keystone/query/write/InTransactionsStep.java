@@ -235,7 +235,6 @@ public final class InTransactionsStep implements Step {
         }
         execution.checkpoint();
         broken = call.onError == Clause.OnError.BREAK;
-
         keepWithNulls(rows, status(true, e.messageAsValue()));
         return;
       }
