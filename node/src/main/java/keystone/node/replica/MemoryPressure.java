@@ -25,6 +25,7 @@ public final class MemoryPressure {
 
   private final Replicas replicas;
   private final long budgetBytes;
+  private final long behindBytes;
   private final long swapAboveBytes;
   private final IntArrayList logs = new IntArrayList();
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
@@ -37,6 +38,7 @@ public final class MemoryPressure {
   public MemoryPressure(Replicas replicas, NodeSettings settings) {
     this.replicas = replicas;
     budgetBytes = settings.unflushedBytes();
+    behindBytes = settings.behindBytes();
     swapAboveBytes = settings.swap().aboveBytes();
   }
 
@@ -125,7 +127,7 @@ public final class MemoryPressure {
 
   /** Whether flushes are falling behind. */
   public boolean isHigh() {
-    return unflushedBytes() > budgetBytes / 8 * 5;
+    return unflushedBytes() > behindBytes;
   }
 
   /** Whether unflushed writes would outgrow the memory, unless flushes begin now. */

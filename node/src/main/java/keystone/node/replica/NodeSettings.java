@@ -26,6 +26,9 @@ public record NodeSettings(
     Duration deletionGrace,
     HistorySettings history,
     SwapSettings swap) {
+  /** Busy writers fill about this much while a round of swapping is planned and written. */
+  private static final long SWAP_LEAD_BYTES = 2 << 20;
+
   /** Without history or swapping. */
   public NodeSettings(
       long unflushedBytes,
@@ -51,9 +54,19 @@ public record NodeSettings(
     return with(other, swap);
   }
 
-  /** Swapping begins at half of the memory for unflushed writes, soon after flushes should have. */
+  /**
+   * Swapping begins once flushes are behind, since it costs too much for a node that is only busy.
+   * A very small room would fill meanwhile, so there it begins at half.
+   */
   public NodeSettings withSwap(long mostBytes) {
-    return with(history, new SwapSettings(unflushedBytes / 2, mostBytes, partitionLogBytes));
+    long aboveBytes =
+        Math.clamp(unflushedBytes - SWAP_LEAD_BYTES, unflushedBytes / 2, behindBytes());
+    return with(history, new SwapSettings(aboveBytes, mostBytes, partitionLogBytes));
+  }
+
+  /** With more unflushed writes than this, flushes are falling behind. */
+  long behindBytes() {
+    return unflushedBytes / 8 * 5;
   }
 
   public NodeSettings with(HistorySettings otherHistory, SwapSettings otherSwap) {
