@@ -8,6 +8,7 @@ import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Slowness;
 import keystone.wire.health.CoreShortage;
 import keystone.wire.health.HealthMonitor;
+import keystone.wire.health.OwnLoad;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.health.Thresholds;
 
@@ -22,6 +23,7 @@ final class Complaints {
   private final HealthMonitor monitor;
   private final PeerHealth disk;
   private final CoreShortage shortage = new CoreShortage();
+  private final OwnLoad load;
 
   /** By the node complained of. */
   private final Map<Integer, Long> hurriedAtNanos = new HashMap<>();
@@ -29,6 +31,7 @@ final class Complaints {
   Complaints(Primaries node, NodeParts parts) {
     this.node = node;
     this.loop = parts.loop();
+    this.load = new OwnLoad(loop);
     this.monitor = new HealthMonitor(loop, Thresholds.WRITE_MARGIN_NANOS, this::review);
     this.disk = monitor.add("");
     parts.wal().reportTo(disk);
@@ -49,6 +52,7 @@ final class Complaints {
   /** A benched node says if it has stood still, which explains what the others have seen. */
   void tick(long lateNanos) {
     shortage.note(lateNanos, loop.nowNanos());
+    load.sample();
     NodeInfo self = node.image().node(node.agent().node());
     if (self.isBenched() && lateNanos > Thresholds.WRITE_MARGIN_NANOS) {
       node.agent().complain(self, Slowness.STALLS);
@@ -85,7 +89,7 @@ final class Complaints {
   private boolean isToBlame(PeerHealth peer) {
     long nowNanos = loop.nowNanos();
     return peer.isOverdue()
-        && (peer.lateNanos(nowNanos) >= shortage.patienceNanos(0)
+        && (peer.lateNanos(nowNanos) >= shortage.patienceNanos(load.patienceNanos())
             || peer.arrearsNanos(nowNanos) >= shortage.inexcusableArrearsNanos());
   }
 

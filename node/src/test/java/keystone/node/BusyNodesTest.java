@@ -1,0 +1,41 @@
+package keystone.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keystone.node.SimCluster.Machine;
+import keystone.node.replica.NodeSettings;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One of four nodes stands still, while all work for some of their time (P10i). */
+final class BusyNodesTest {
+  private final SimCluster cluster = new SimCluster(3, 4, 16, NodeSettings.withMemory(64 << 20));
+  private final Ledger ledger = new Ledger(cluster);
+
+  @ParameterizedTest
+  @CsvSource({"10,85,true", "50,85,false", "50,150,true", "100,380,true"})
+  void theBusierTheyAreTheLongerItMay(int busyPercent, int stallMillis, boolean benched) {
+    ledger.keepWriting(8);
+    work(busyPercent);
+    cluster.runFor(5_000);
+    Machine stalled = cluster.primaryOf(0);
+
+    stalled.process.pause();
+    cluster.runFor(stallMillis);
+    stalled.process.resume();
+    cluster.runFor(50);
+
+    assertThat(requireNonNull(cluster.image().nodeNamed(stalled.name)).isBenched())
+        .isEqualTo(benched);
+    ledger.stopWriting();
+    ledger.checkAll();
+  }
+
+  private void work(int percent) {
+    long stepNanos = MILLISECONDS.toNanos(10);
+    cluster.machines.forEach(machine -> machine.process.addCpuNanos(stepNanos * percent / 100));
+    cluster.simulation.schedule(stepNanos, () -> work(percent));
+  }
+}
