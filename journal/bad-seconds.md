@@ -15,8 +15,6 @@ disk could be no cause. Both ran the small shape on 8 cores. Figures from the sh
 A sampler read every server thread's `schedstat`, and the disk's counters, 50 times a second. One table lined those up with the benchmark's timeline, the proxy's
 counters of slow writes' stages, safepoints and deoptimizations. Averages over a second had hidden everything: a bad second is usually a bad 100 to 300 ms.
 
-RESULT
-
 ## Compiling
 
 On the quiet machine at 18,000 a second, two runs of c75791d6 never built a backlog. In 11 of their 12 worst seconds, the compilers had grown most of all threads in the
