@@ -51,6 +51,19 @@ second run, so they are rough.
 | The same as `IN TRANSACTIONS` | 819 ms | 685 ms |
 | `periodic.iterate`, a `SET` on 80,000 edges | 2,078 ms | 234 ms |
 
+The time over edges is mostly that of any large write, and not the procedure's. These are means of three warm runs on 80,000 edges, with 1,024
+partitions and all eight processes on three cores of a busy machine:
+
+| Statement | Time | CPU of the proxy | CPU of three nodes |
+|---|---|---|---|
+| `periodic.iterate` with a `SET`, eight batches | 2,300 ms | 870 ms | 3,510 ms |
+| The same as `IN TRANSACTIONS` | 1,990 ms | 720 ms | 2,970 ms |
+| The same as one transaction | 1,230 ms | 550 ms | 1,840 ms |
+| `periodic.iterate` with an action that only reads | 560 ms | 320 ms | 620 ms |
+
+Four fifths of the CPU is the nodes'. Each edge has two halves on three replicas, so there are 480,000 writes where Neo4j has 80,000, at about 4 µs
+each in one transaction. Batches add the rest: each reads its edges again, and prepares in nearly every partition. Nothing was changed.
+
 A walk pays a round for each level of each row, and a depth-first one for each set of siblings. Walks of several rows could share rounds, but
 would then lose their early end under a `LIMIT`.
 
