@@ -28,8 +28,12 @@ import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Placement;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
+import keystone.wire.netty.Security;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /**
  * {@code keystone bench directory}: steady load, and then each fault that is asked for, under that
@@ -100,6 +104,22 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   @Option(names = "--load-cores")
   private Cores loadCores = Cores.ANY;
 
+  @Option(
+      names = "--members",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Load members that already run, without TLS. Several machines can each run a share of the stand-ins.")
+  private List<String> running = List.of();
+
+  @Option(names = "--name", description = "Tells this share's stand-ins from the others'.")
+  private String name = "stand-in";
+
+  @Option(names = "--insecure", description = "Trust the network to members on other machines.")
+  private boolean insecure;
+
+  @Spec private CommandSpec spec;
+
   private final Meters meters = new Meters();
   private final HollowLogs logs = new HollowLogs();
   private final Members members = new Members();
@@ -107,6 +127,7 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   private final List<TappedNetwork> nodeNetworks = new ArrayList<>();
   private final CompletableFuture<ClusterStatus> failure = new CompletableFuture<>();
 
+  private List<Address> addresses = List.of();
   private volatile Lateness lateness = Lateness.NONE;
 
   private interface Phase {
@@ -116,17 +137,26 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> failure.completeExceptionally(thrown));
+    if (!running.isEmpty() && (killLeader || lose > 0 || add > 0)) {
+      throw new ParameterException(
+          spec.commandLine(), "--members goes with none of --lose, --add and --kill-leader");
+    }
+    if (insecure) {
+      Security.allowInsecure();
+    }
     try (Cleanup cleanup = new Cleanup()) {
       Path folder = Folders.temporary();
       cleanup.add(() -> Folders.delete(folder));
       cleanup.add(members);
-      members.start(folder, serverCores, memberOptions, partitions, nodes);
+      if (running.isEmpty()) {
+        members.start(folder, serverCores, memberOptions, partitions, nodes);
+      }
+      addresses =
+          running.isEmpty() ? members.addresses() : running.stream().map(Address::parse).toList();
       cleanup.add(loadCores.pinThisProcess()::close);
       IntStream.rangeClosed(0, 2 * threads).forEach(i -> loops.add(new NettyLoop("stand-in-" + i)));
       cleanup.add(() -> loops.forEach(NettyLoop::close));
-      run(
-          folder,
-          new AdminClient(loops.getLast(), new NettyNetwork(loops.getLast()), members.addresses()));
+      run(folder, new AdminClient(loops.getLast(), new NettyNetwork(loops.getLast()), addresses));
     }
     return 0;
   }
@@ -148,6 +178,9 @@ public final class ControlPlaneCommand implements Callable<Integer> {
     Thread.sleep(Duration.ofSeconds(warmupSeconds));
     measure("Steady", () -> Thread.sleep(Duration.ofSeconds(seconds)));
     lateness = Lateness.NONE;
+    if (!running.isEmpty()) {
+      return;
+    }
     if (lose > 0) {
       measure("Losing " + lose + " nodes of one zone", () -> loseNodes(admin));
     }
@@ -230,7 +263,10 @@ public final class ControlPlaneCommand implements Callable<Integer> {
       nodeNetworks.add(network);
       NodeProfile profile =
           new NodeProfile(
-              "node-" + number, "zone-" + number % ZONES, Address.loopback(0), Address.loopback(0));
+              name + "-node-" + number,
+              "zone-" + number % ZONES,
+              Address.loopback(0),
+              Address.loopback(0));
       Disk disk = new Simulation(number).newDisk();
       loop.execute(() -> {
         var _ =
@@ -238,7 +274,7 @@ public final class ControlPlaneCommand implements Callable<Integer> {
                 loop,
                 network,
                 disk,
-                members.addresses(),
+                addresses,
                 profile,
                 logs,
                 partitionMib << 20,
@@ -252,13 +288,13 @@ public final class ControlPlaneCommand implements Callable<Integer> {
     AtomicLong acknowledged = new AtomicLong();
     for (int i = 0; i < proxies; i++) {
       NettyLoop loop = loops.get(threads + i % threads);
-      Address bolt = new Address("stand-in-" + i, 0);
+      Address bolt = new Address(name + "-" + i, 0);
       loop.execute(() -> {
         ProxySession session =
             new ProxySession(
                 loop,
                 new TappedNetwork(new NettyNetwork(loop), meters),
-                members.addresses(),
+                addresses,
                 bolt,
                 () -> Long.MAX_VALUE);
         new StandInProxy(
@@ -280,8 +316,10 @@ public final class ControlPlaneCommand implements Callable<Integer> {
     long[] cpuAfter = members.cpuNanos();
     long[] loopAfter = members.loopCpuNanos();
     System.out.println(meters.take(elapsedNanos / 1e9));
-    System.out.println("  cores by member: " + cores(cpuBefore, cpuAfter, elapsedNanos));
-    System.out.println("  of those, on its loop: " + cores(loopBefore, loopAfter, elapsedNanos));
+    if (running.isEmpty()) {
+      System.out.println("  cores by member: " + cores(cpuBefore, cpuAfter, elapsedNanos));
+      System.out.println("  of those, on its loop: " + cores(loopBefore, loopAfter, elapsedNanos));
+    }
     System.out.println(
         "  the stand-ins' own collector took " + (collectingMillis() - collectingBefore) + " ms");
     failure.getNow(null);

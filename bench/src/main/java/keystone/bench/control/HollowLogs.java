@@ -1,5 +1,7 @@
 package keystone.bench.control;
 
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import keystone.wire.directory.LogPosition;
 
 /**
@@ -13,7 +15,8 @@ final class HollowLogs {
   /** A few days of writes, since a larger number takes more bytes to send. */
   private static final long FIRST_END = 100L << 30;
 
-  private final long startNanos = System.nanoTime();
+  /** Midnight, so that stand-ins on several machines agree too. */
+  private final long startNanos = System.nanoTime() - LocalTime.now(ZoneOffset.UTC).toNanoOfDay();
 
   LogPosition position(int incarnation, long nowNanos) {
     double phase = incarnation % 20 / 20.0;
