@@ -26,7 +26,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
             .gauge("directory_version", "The last version applied.", (double) version)
             .counter(
                 "directory_takeovers",
-                "Elections that it has called because the leader was late or dead.",
+                "Elections that it has called because the leader was late, dead or on a crowded host.",
                 (double) takeovers);
     if (status != null) {
       addNodes(out, status);

@@ -69,6 +69,8 @@ public final class DirectoryServer implements Server, Monitored {
               settings.position(),
               settings.snapshotSeconds(),
               CoveredCommits::addTo);
+      StolenTime stolen = new StolenTime();
+      loops.getLast().execute(() -> stolen.watch(loops.getLast()));
       DirectoryCore core =
           new DirectoryCore(
               loop,
@@ -77,7 +79,8 @@ public final class DirectoryServer implements Server, Monitored {
               settings.members(),
               log,
               settings.position(),
-              settings.shape());
+              settings.shape(),
+              stolen::percent);
       CompletableFuture.runAsync(core::begin, loop).join();
       listen(settings, loops.subList(0, settings.threads()), log, core);
       return new DirectoryServer(loops, log, core, lock);

@@ -9,6 +9,7 @@ import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
+import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.RollCall;
 import keystone.model.io.Levels;
 import keystone.simkit.SimProcess;
@@ -97,7 +98,9 @@ final class CopiedDirectoryTest {
             0,
             Departure.Intent.STAYING,
             Levels.OF_THIS_BUILD,
-            0);
+            0,
+            0,
+            ReplicatedLog.NOBODY);
     RollCall rollCall = new RollCall(stranger, cluster.members, 2, () -> clusterId, () -> report);
     new Confirmations(stranger, rollCall, () -> 1).confirm(_ -> {});
     cluster.runMillis(100);

@@ -42,6 +42,10 @@ final class SimulatedCluster {
   final MemoryLogGroup group = new MemoryLogGroup(3);
   final List<Address> members =
       List.of(new Address("d0", 1), new Address("d1", 1), new Address("d2", 1));
+
+  /** What each member's host withholds. */
+  final int[] stolenPercents = new int[3];
+
   private final ClusterShape shape;
   private final Map<String, SimProcess> processes = new TreeMap<>();
   private final Map<String, SimDisk> disks = new HashMap<>();
@@ -86,7 +90,10 @@ final class SimulatedCluster {
     process.setClockError(clockErrorMillis);
     ReplicatedLog log =
         group.join(position, process, () -> process.isAlive() && !process.isPaused());
-    cores.put(position, DirectoryCore.start(process, process, members, log, position, shape));
+    cores.put(
+        position,
+        DirectoryCore.start(
+            process, process, members, log, position, shape, () -> stolenPercents[position]));
   }
 
   StandInNode startNode(String name, String zone) {

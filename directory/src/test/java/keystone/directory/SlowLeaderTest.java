@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One member is slow, on machines that are 2.5 ms apart, under 1,000 versions and commits a second
@@ -130,6 +132,73 @@ final class SlowLeaderTest {
     assertThat(percentileMillis(commitNanos, 100)).isLessThan(25);
     assertThat(cluster.status().slowMembers())
         .containsExactly(new ClusterStatus.SlowMember("d" + leader + ":1", "it loses packets"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theLeadPassesFromACrowdedHostToTheQuietest(int placesOn) {
+    int leader = cluster.group.leader();
+    int quietest = (leader + placesOn) % 3;
+    Arrays.fill(cluster.stolenPercents, 15);
+    cluster.stolenPercents[quietest] = 5;
+    cluster.runMillis(300);
+    cluster.stolenPercents[leader] = 45;
+    cluster.runMillis(1_000);
+
+    assertOnlyOneStood(quietest);
+    assertThat(cluster.group.leader()).isNotEqualTo(leader);
+    assertThat(percentileMillis(commitNanos, 100)).isLessThan(50);
+    assertThat(percentileMillis(versionNanos, 100)).isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0", "50, 30"})
+  void theLeadStaysUnlessMovingItWouldGainMuch(int own, int others) {
+    int leader = cluster.group.leader();
+    Arrays.fill(cluster.stolenPercents, others);
+    cluster.runMillis(300);
+    cluster.stolenPercents[leader] = own;
+    cluster.runMillis(2_000);
+
+    assertThat(cluster.group.leader()).isEqualTo(leader);
+  }
+
+  @Test
+  void theLeadDoesNotPassToAMemberThatIsSlowInAnotherWay() {
+    int leader = cluster.group.leader();
+    cluster.group.setSyncNanos((leader + 1) % 3, LATE_NANOS);
+    cluster.stolenPercents[(leader + 2) % 3] = 10;
+    cluster.runMillis(300);
+    cluster.stolenPercents[leader] = 45;
+    cluster.runMillis(1_000);
+
+    assertOnlyOneStood((leader + 2) % 3);
+  }
+
+  @Test
+  void aHostThatCrowdsWhoeverLeadsCostsOneElectionInTenSeconds() {
+    int elections = 0;
+    for (int second = 0; second < 15; second++) {
+      int leader = cluster.group.leader();
+      Arrays.setAll(cluster.stolenPercents, position -> position == leader ? 50 : 0);
+      cluster.runMillis(1_000);
+      elections += cluster.group.leader() == leader ? 0 : 1;
+    }
+    assertThat(elections).isEqualTo(2);
+  }
+
+  @Test
+  void aLeaderWhoseSuccessorNeverHearsCarriesOn() {
+    int leader = cluster.group.leader();
+    int quietest = (leader + 1) % 3;
+    cluster.stolenPercents[(leader + 2) % 3] = 50;
+    cluster.runMillis(300);
+    cluster.simulation.network().cut("d" + leader, "d" + quietest);
+    cluster.stolenPercents[leader] = 50;
+    cluster.runMillis(2_000);
+
+    assertThat(cluster.group.leader()).isEqualTo(leader);
+    assertThat(percentileMillis(commitNanos, 100)).isLessThan(150);
   }
 
   @Test
@@ -286,6 +355,12 @@ final class SlowLeaderTest {
         .simulation
         .network()
         .setUplink(name, new SimNetwork.Uplink(ONE_WAY_NANOS + extraNanos, 0));
+  }
+
+  /** It need not have won, since the model of Raft gives an entry to only one follower at once. */
+  private void assertOnlyOneStood(int position) {
+    assertThat(List.copyOf(cluster.cores()).get(position).takeovers()).isEqualTo(1);
+    assertThat(takeovers()).isEqualTo(1);
   }
 
   private long takeovers() {

@@ -19,7 +19,7 @@ public final class ElectionTimeout {
   private static final int STARTING_MILLIS = 1_200;
   private static final long STARTING_NANOS = SECONDS.toNanos(10);
   static final int LONGEST_MILLIS = 2_400;
-  private static final long FLAPPING_NANOS = SECONDS.toNanos(10);
+  static final long FLAPPING_NANOS = SECONDS.toNanos(10);
 
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(200);
 

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.Message;
@@ -36,6 +37,9 @@ public final class RollCall implements Receiver {
    * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
    * @param levels those that its build supports
    * @param patienceNanos as {@link SlowMembers#nodePatienceNanos} gives it, or 0 unless it leads
+   * @param stolenPercent what its host withholds of the time that it needs. It is 100 below format
+   *     level 3, so that no such member is preferred
+   * @param successor as {@link LeadTransfer#successor} gives it
    */
   public record Report(
       long term,
@@ -50,7 +54,9 @@ public final class RollCall implements Receiver {
       long clockSeconds,
       Departure.Intent intent,
       Levels levels,
-      long patienceNanos) {
+      long patienceNanos,
+      int stolenPercent,
+      int successor) {
     static final Report NONE =
         new Report(
             0,
@@ -65,7 +71,9 @@ public final class RollCall implements Receiver {
             0,
             Departure.Intent.STAYING,
             Levels.ONLY_FIRST,
-            0);
+            0,
+            0,
+            ReplicatedLog.NOBODY);
   }
 
   /** Is told what the roll call hears. */
@@ -112,7 +120,9 @@ public final class RollCall implements Receiver {
               in.readSignedVarLong(),
               in.readEnum(Departure.Intent.values()),
               Levels.read(in),
-              in.readVarLong()));
+              in.readVarLong(),
+              in.has(Level.THIRD) ? in.readVarInt() : 100,
+              in.has(Level.THIRD) ? in.readVarInt() - 1 : ReplicatedLog.NOBODY));
     }
 
     @Override
@@ -133,6 +143,10 @@ public final class RollCall implements Receiver {
       out.writeEnum(report.intent);
       report.levels.write(out);
       out.writeVarLong(report.patienceNanos);
+      if (out.has(Level.THIRD)) {
+        out.writeVarInt(report.stolenPercent);
+        out.writeVarInt(report.successor + 1);
+      }
     }
   }
 

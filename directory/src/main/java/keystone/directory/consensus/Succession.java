@@ -118,7 +118,7 @@ public final class Succession implements RollCall.Listener {
         MARGINS_PER_TIMEOUT * workMillis, timeout.millis(), ElectionTimeout.LONGEST_MILLIS);
   }
 
-  /** How often this member has stood against a late leader. */
+  /** How often this member has stood against a late leader, or at the wish of one. */
   public long takeovers() {
     return takeovers;
   }
@@ -183,6 +183,9 @@ public final class Succession implements RollCall.Listener {
   private void note(RollCall.Member member, RollCall.Report report) {
     leadersTimeoutMillis =
         member.position == leader ? report.timeoutMillis() : leadersTimeoutMillis;
+    if (report.successor() != ReplicatedLog.NOBODY && report.term() == log.term()) {
+      takeTransfer(report.successor());
+    }
     if (member.position == leader && report.yields() && report.term() == log.term()) {
       yieldedTerm = report.term();
       doubtLeader();
@@ -192,6 +195,16 @@ public final class Succession implements RollCall.Listener {
     if (watch != null) {
       watch.accusers.set(member.position, report.accuses() && report.term() == watch.term);
       judge();
+    }
+  }
+
+  /** The others are ready to stand in the successor's place, should its log be short (T14). */
+  private void takeTransfer(int successor) {
+    accusedTerm = log.term();
+    if (successor == rollCall.self() && stoodInTerm != log.term()) {
+      stoodInTerm = log.term();
+      takeovers++;
+      log.standForElection();
     }
   }
 

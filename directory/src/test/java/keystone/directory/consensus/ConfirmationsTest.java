@@ -47,7 +47,9 @@ final class ConfirmationsTest {
                       0,
                       Departure.Intent.STAYING,
                       Levels.OF_THIS_BUILD,
-                      0));
+                      0,
+                      0,
+                      ReplicatedLog.NOBODY));
       process.listen(addresses.get(position), rollCall);
       processes.add(process);
       members.add(new Confirmations(process, rollCall, () -> self == 0 && terms[0] == 7 ? 7 : 0));

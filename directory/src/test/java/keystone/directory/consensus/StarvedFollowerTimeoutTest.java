@@ -65,6 +65,8 @@ final class StarvedFollowerTimeoutTest {
         0,
         Departure.Intent.STAYING,
         Levels.OF_THIS_BUILD,
-        0);
+        0,
+        0,
+        ReplicatedLog.NOBODY);
   }
 }
