@@ -8,6 +8,7 @@ import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Peer;
@@ -27,19 +28,26 @@ final class BackloggedClientTest implements Peer {
     Relay relay = new Relay(loop, loop, cluster.core(leader), cluster.core(leader)::tick);
     byte[] tick = tickForAVersion();
 
-    loop.execute(() -> relay.receive(this, Tick.TAG, new ByteReader(tick)));
+    loop.execute(() -> relay.receive(this, Tick.TAG, readerOf(tick)));
     cluster.runMillis(100);
     assertThat(replies).isEmpty();
 
     backlogBytes = 0;
-    loop.execute(() -> relay.receive(this, Tick.TAG, new ByteReader(tick)));
+    loop.execute(() -> relay.receive(this, Tick.TAG, readerOf(tick)));
     cluster.runMillis(100);
     assertThat(replies).hasSize(1);
+  }
+
+  private static ByteReader readerOf(byte[] tick) {
+    ByteReader in = new ByteReader(tick);
+    in.setLevel(Level.NEWEST);
+    return in;
   }
 
   private byte[] tickForAVersion() {
     ProxySession proxy = cluster.startProxy("proxy", () -> Long.MAX_VALUE);
     ByteWriter out = new ByteWriter();
+    out.setLevel(Level.NEWEST);
     cluster
         .simulation
         .network()

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,9 +50,35 @@ final class RandomFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void answersStayRightAndTheClusterRecovers(long seed) {
+    run(new SimulatedCluster(seed, 12, "", "", "", ""));
+  }
+
+  /** Replies to work are then held (T13), and the lead keeps passing (T14). */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void soTheyDoAmongManyBusyProxiesAndOnCrowdedHosts(long seed) {
     SimulatedCluster cluster = new SimulatedCluster(seed, 12, "", "", "", "");
+    for (int i = 0; i < 12; i++) {
+      cluster.startProxy("idle-" + i, () -> Long.MAX_VALUE);
+    }
+    cluster.simulation.setMaxTurnNanos(10_000);
+    crowdTheLeader(cluster);
+    run(cluster);
+  }
+
+  static LongStream fewerSeeds() {
+    return seeds().filter(seed -> seed % 4 == 0);
+  }
+
+  private static void crowdTheLeader(SimulatedCluster cluster) {
+    Arrays.setAll(cluster.stolenPercents, member -> member == cluster.group.leader() ? 50 : 0);
+    cluster.simulation.schedule(SECONDS.toNanos(1), () -> crowdTheLeader(cluster));
+  }
+
+  private void run(SimulatedCluster cluster) {
     for (String name : List.of("p0", "p1")) {
       ProxySession session = cluster.startProxy(name, () -> Long.MAX_VALUE);
+      cluster.process(name).imagineCrowd(MILLISECONDS.toNanos(100));
       for (int client = 0; client < 3; client++) {
         transact(cluster.process(name), session);
       }

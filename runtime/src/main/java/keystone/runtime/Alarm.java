@@ -38,6 +38,14 @@ public final class Alarm {
     }
   }
 
+  /** Forgets the time that it was set for, unless it is to ring in this turn. */
+  public void cancel() {
+    if (timer != null && !END_OF_TURN.equals(timer)) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
   private void due() {
     if (loop.pacer().periodNanos() == 0) {
       ring();

@@ -41,15 +41,13 @@ public final class PacketGap {
    * @param sharedPackets how many of those carried several messages
    */
   public long after(long lastNanos, double packets, double sharedPackets) {
-    return after(lastNanos, packets, sharedPackets, Long.MAX_VALUE);
+    double forWakeUps = (double) pacer.periodNanos() * sharedPackets / Math.max(1, packets);
+    return pacer.gapAfter(lastNanos, Math.max((long) forWakeUps, bestNanos(sharedPackets)));
   }
 
-  /** The same, for packets that are worth their cost at this gap, however long the round trip. */
-  public long after(long lastNanos, double packets, double sharedPackets, long mostNanos) {
-    double forWakeUps = (double) pacer.periodNanos() * sharedPackets / Math.max(1, packets);
-    double forPackets =
+  /** The gap that suits so many packets with several messages, whatever the clients bear. */
+  public long bestNanos(double sharedPackets) {
+    return (long)
         Math.sqrt(usualTripNanos * Pacer.MAX_PERIOD_NANOS * sharedPackets / SHARED_PACKETS_AT_PAR);
-    return pacer.gapAfter(
-        lastNanos, (long) Math.max(forWakeUps, Math.min(forPackets, (double) mostNanos)));
   }
 }

@@ -1,6 +1,5 @@
 package keystone.directory.client;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,7 +12,6 @@ import java.util.function.ObjLongConsumer;
 import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
 import keystone.runtime.Loop;
-import keystone.runtime.PacketGap;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
@@ -57,14 +55,11 @@ public final class ProxySession {
   private static final long IN_TOUCH_NANOS = SECONDS.toNanos(1);
 
   private static final TickLane.Pace VERSIONS =
-      new TickLane.Pace(MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
+      new TickLane.Pace(MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3), 0);
 
   /** A tick takes two round trips and a sync. */
   private static final TickLane.Pace WORK =
-      new TickLane.Pace(MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
-
-  /** A leader has room for a tick of work this often, from all proxies together. */
-  private static final long WORK_SPACING_NANOS = MICROSECONDS.toNanos(125);
+      new TickLane.Pace(MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8), 1);
 
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
@@ -75,7 +70,7 @@ public final class ProxySession {
   private final String socket;
   private final LongSupplier oldestSnapshot;
   private final FailedJobs failedJobs;
-  private final PacketGap gap;
+  private final TickPace pace;
   private final TickLane versions;
   private final TickLane work;
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
@@ -102,6 +97,7 @@ public final class ProxySession {
   private long versionTickBehindPiece;
 
   private volatile int proxies = 1;
+  private boolean followedWork;
   private boolean refused;
   private boolean closed;
   private boolean advertises = true;
@@ -141,12 +137,25 @@ public final class ProxySession {
     this.boltAddress = boltAddress;
     this.oldestSnapshot = oldestSnapshot;
     failedJobs = new FailedJobs(loop);
-    gap = new PacketGap(loop.pacer());
+    pace = new TickPace(loop.pacer(), this::proxyCount, loop.nowNanos());
     versions =
         new TickLane(
-            loop, 0, VERSIONS, link::roundTripNanos, this::tickAllowedAfter, this::askVersion);
+            loop,
+            0,
+            VERSIONS,
+            link::roundTripNanos,
+            pace::sharedGapNanos,
+            pace::versionAfter,
+            this::askVersion);
     work =
-        new TickLane(loop, 1, WORK, link::roundTripNanos, this::workAllowedAfter, this::sendWork);
+        new TickLane(
+            loop,
+            1,
+            WORK,
+            link::roundTripNanos,
+            pace::sharedGapNanos,
+            pace::workAfter,
+            this::sendWork);
     loop.execute(() -> {
       nonce = newNonce();
       sendWork();
@@ -307,26 +316,12 @@ public final class ProxySession {
     return boltAddress == null ? random : SessionNonce.of(socket, random);
   }
 
-  /** The packets to spare are the leader's, which answers each lane of every proxy. */
-  private long tickAllowedAfter(long lastNanos) {
-    return gap.after(lastNanos, 2 * proxies, 2 * proxies);
-  }
-
-  /**
-   * An entry costs the members several times what a version does, so work leaves in every second
-   * period (journal/directory-cost.md). Several proxies would fill each other's gaps. Reads that
-   * start early hide most of a version's wait, and nothing hides a commit's, so theirs leaves
-   * sooner if the leader has room (journal/commit-time.md).
-   */
-  private long workAllowedAfter(long lastNanos) {
-    return proxies == 1
-        ? loop.pacer().periodAfter(loop.pacer().periodAfter(lastNanos))
-        : gap.after(lastNanos, 2 * proxies, 2 * proxies, proxies * WORK_SPACING_NANOS);
-  }
-
   private void askVersion() {
     if (!closed && session != 0) {
       link.send(tick(versions, SessionWork.NONE));
+      if (pace.joinsLanes()) {
+        work.joinPacket();
+      }
     }
   }
 
@@ -344,9 +339,20 @@ public final class ProxySession {
       SessionCommand.Piece piece = outbox.piece(work.next(), versionTickBehindPiece != 0, loop);
       if (piece == null) {
         link.send(tick(work, outbox.work()));
+        if (pace.joinsLanes()) {
+          versions.joinPacket();
+          fetchHeldReply();
+        }
       } else {
         send(piece);
       }
+    }
+  }
+
+  /** The leader may be holding the reply to work until another tick comes (T13). */
+  private void fetchHeldReply() {
+    if (followedWork && work.inFlight() && !versions.inFlight()) {
+      versions.plan();
     }
   }
 
@@ -361,6 +367,10 @@ public final class ProxySession {
   private Tick tick(TickLane lane, SessionWork carried) {
     ClusterImage image = latest.image();
     boolean late = lane.isLate();
+    boolean followed =
+        !carried.commits().isEmpty() && pace.joinsLanes() && !late && !link.isForwarding();
+    followedWork = lane.equals(work) ? followed : followedWork;
+    pace.noteSent(loop.nowNanos());
     long oldest = Math.min(oldestSnapshot.getAsLong(), latest.version());
     return new Tick(
         new Witness(image.clusterId(), "", mark, 0, loop.level().supported()),
@@ -369,6 +379,7 @@ public final class ProxySession {
         session == 0 && advertises ? boltAddress : null,
         lane.take(carried.isEmpty() ? 0 : outbox.commandBytes()),
         late,
+        followed,
         link.hearsTooFewFollowers(),
         tripMicros,
         image.version(),
@@ -437,7 +448,7 @@ public final class ProxySession {
       return;
     }
     if (lane.equals(versions)) {
-      gap.noteRoundTrip(versions.ageNanos(number));
+      pace.noteRoundTrip(versions.ageNanos(number));
       if (number >= versionTickBehindPiece && !link.isForwarding()) {
         versionTickBehindPiece = 0;
       }
@@ -456,6 +467,7 @@ public final class ProxySession {
     if (!readers.isEmpty() && !versions.inFlight() && !outbox.hasAbandoned()) {
       versions.plan();
     }
+    fetchHeldReply();
     if ((outbox.waiting() > 0 || session == 0) && !work.inFlight()) {
       work.plan();
     } else if (newLeader && work.inFlight()) {

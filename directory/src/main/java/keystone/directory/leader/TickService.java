@@ -51,6 +51,9 @@ final class TickService {
     boolean serving;
     long oldestSnapshot;
 
+    /** Work that is done, and whose reply waits for the proxy's next tick (T13). */
+    @Nullable Tick unanswered;
+
     // The latest large delta that was sent to a command, and until when it may be on its way.
     long sentImageVersion;
     long arrivesByNanos;
@@ -131,12 +134,13 @@ final class TickService {
       rounds.propose(new Command.ExpireSession(tick.session()));
     }
     heard(from, tick, state.sessions().get(tick.session()));
+    answerHeld(watches.get(tick.session()));
     if (!taken) {
       return;
     }
     ReplicatedLog.Completion answer =
         succeeded -> {
-          if (succeeded) {
+          if (succeeded && !hold(from, tick)) {
             reply(from, tick, true);
           }
         };
@@ -146,6 +150,26 @@ final class TickService {
       reply(from, tick, false);
     } else {
       rounds.afterConfirmation(answer);
+    }
+  }
+
+  /** A reply answers every tick before it too, so only the latest is kept. */
+  private boolean hold(Peer from, Tick tick) {
+    Watch watch = watches.get(tick.session());
+    if (!tick.followed() || watch == null || !from.equals(watch.peer)) {
+      return false;
+    }
+    if (watch.unanswered == null || watch.unanswered.number() < tick.number()) {
+      watch.unanswered = tick;
+    }
+    return true;
+  }
+
+  private void answerHeld(@Nullable Watch watch) {
+    if (watch != null && watch.unanswered != null && watch.peer != null) {
+      Tick done = watch.unanswered;
+      watch.unanswered = null;
+      reply(watch.peer, done, true);
     }
   }
 

@@ -83,6 +83,7 @@ final class TickLinkTest implements TickLink.Listener {
         NUMBER,
         false,
         false,
+        false,
         0,
         0,
         0,

@@ -3,6 +3,7 @@ package keystone.wire.directory;
 import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param boltAddress given only when opening, and only by a proxy that takes clients
  * @param number even if it only asks for a version, and odd in the lane that carries work
  * @param late whether an earlier tick has waited too long, so that the leader is in doubt (T6)
+ * @param followed another tick will soon follow, whose packet the reply may wait for (T13). Never
+ *     below format level 3
  * @param wantsConfirmed the proxy hears too few followers, so the leader must ask them itself (T4)
  * @param tripMicros how long its latest version took to come (P17)
  * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
@@ -30,6 +33,7 @@ public record Tick(
     @Nullable Address boltAddress,
     long number,
     boolean late,
+    boolean followed,
     boolean wantsConfirmed,
     long tripMicros,
     long imageVersion,
@@ -67,6 +71,7 @@ public record Tick(
         in.readOptional(Address::read),
         in.readVarLong(),
         in.readBoolean(),
+        in.has(Level.THIRD) && in.readBoolean(),
         in.readBoolean(),
         in.readVarLong(),
         in.readVarLong(),
@@ -88,6 +93,9 @@ public record Tick(
     out.writeOptional(boltAddress, Address::write);
     out.writeVarLong(number);
     out.writeBoolean(late);
+    if (out.has(Level.THIRD)) {
+      out.writeBoolean(followed);
+    }
     out.writeBoolean(wantsConfirmed);
     out.writeVarLong(tripMicros);
     out.writeVarLong(imageVersion);
