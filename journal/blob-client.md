@@ -81,3 +81,16 @@ the service still needs TLS. Its injected latency is log-normal, and transfers s
 
 These are from `keystone bench blob-client --endpoint URL [--sdk]`, with 32 requests in flight, on
 four AMD EPYC cores of a virtual machine. They count the whole process, compiling included.
+
+## Timeouts and retries, as built
+
+An upload is sent again once it has neither moved nor been answered for 30 s. If the store answers other requests meanwhile, a node gives the next
+attempt twice as long. A process whose clock the store refuses signs by the store's time from then on.
+
+`import`, `backup`, `restore`, `admin rebuild` and `admin take-bucket` keep fewer uploads in flight on a slow link. They wait for an endpoint
+that is slow, and fail once one that they need has answered nothing for 30 s, not even the small read that they then send every second.
+Errors that may pass, such as 502 and 503, are borne for as long. They also fail once an endpoint that answers reads has taken no upload for
+30 s, not even the one byte that they then send every 5 s, as a multipart upload named `probe` that they abort.
+
+If one request keeps failing while others are answered, a command tries it for 30 s more, and at least once after a timeout. That attempt at an
+upload waits for as long as its bytes would take at 16 kB/s, which is nine minutes for the largest part.

@@ -99,3 +99,14 @@ about 1.2 s. These are ten seeds of that test, with the bound tried for every re
 
 So the test's own seed passes, but the system does not keep its limit on every seed, and nor did 22c4b910. What is left is the rate at which
 flushes make room for a backlog, which was not looked into.
+
+## Each check's requests, as built
+
+| Check | Requests |
+|---|---|
+| Renewing a lease | Three reads every 7 s for each node, whatever the number of endpoints. Nodes of a cluster of under 40 renew more often, but make under one request a second to each endpoint |
+| Rewriting the markers | Four to ten reads, two uploads and a delete on each endpoint every 10 s, for the whole cluster |
+| Telling nodes what each endpoint must hold | None. Heartbeats have what has changed, and each answer tells of one endpoint, or of a fiftieth of them if that is more |
+| Confirming a flush or a merge | About seven reads and one small upload, or fewer when jobs end together |
+| Confirming an index build's files | One read each. The rest is shared by those that a node uploads in a second, which go to one endpoint |
+| The audit, which reports missing objects | One read of each object an hour, or more often on a node with under 120. A round takes a minute after a start, a `take-bucket` or a fault of the bucket. A node reads at most ten objects a second, so those rounds take longer if its primaries have over 36,000 and 600 objects |

@@ -371,3 +371,14 @@ The other cold traversals were refused as retryable, and none timed out. By itse
 is under 0.1% of the partitions that it touches. Its median is 153 ms, for three or four rounds of reads.
 
 A label scan of 5.7 GiB that is all in the disk caches takes 5 s on 6 cores.
+
+## Wide reads and cold scans, as built
+
+So that one query cannot fill a queue, a read of over 128 requests keeps only 16 under way, plus its part of 256 that the node's wide reads
+share.
+
+- A scan that a `LIMIT` may end early begins with one block, and reads whole rounds from its fifth reply on.
+- Many rows that an index or a range of keys names are read together with what lies between them, if that is under 32 KB.
+  A cold segment is scanned instead if a range index names over 2,048 of its rows, and over one in 64 KB.
+- `ORDER BY` a key or an indexed property with a `LIMIT` first looks rows up in that order. It gives that up after 2,048 cold blocks in one
+  partition, or up to 8,192 in a large one, and then reads as it would without the limit.

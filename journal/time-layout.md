@@ -98,3 +98,12 @@ outage is retried at doubling intervals, and reported. A partition that cannot f
 
 A transaction that was too large used to be refused after the node had been full for two seconds, during which nobody else could write. Refusing as soon as it is
 full is no cure, since aborted changes stay until a flush. Each primary now adds up a transaction's shares as they arrive, and refuses before they are logged.
+
+## The pace of jobs, as built
+
+A node works on twelve partitions' index files at a time, as far as its memory allows. A build claims little for a segment with column copies.
+A dropped index's files are given up over ten seconds. A primary that only stands in for another begins no merge of over 64 MiB until it has
+led for five minutes.
+
+After an outage of the blob store, one more job may run with each second. The flushes that were held back take turns over half as long as the
+outage lasted, from 6 to 60 s, unless room is short. Merges follow their flushes, and deletes catch up at twice their usual rate.
