@@ -84,7 +84,8 @@ and 1.5 to 2 idle cores to a backlog of over 2 s, which took 23 and 30 s to clea
 | A higher least patience | Not built. A stopped node would hold writes for longer at light load too, where a benching is cheap |
 | **The square of the core loop's busy share** | Chosen. About 75 ms near the peak, and 3 to 5 at 400 traversals a second for each node |
 
-So near the peak, a node that really stops holds writes for about 50 ms longer. That is from the simulator, and was not measured with real processes.
+In a pair of runs at 13,000 on the shared machine, nodes were benched five times under load without the rule, and 41,466 requests failed. With it and the later swapping, none was and none did.
+Neither run held, and the machine's other work differed. Near the peak, a node that really stops holds writes for about 50 ms longer. That is from the simulator, and was not measured with real processes.
 
 ## What else was looked at
 
