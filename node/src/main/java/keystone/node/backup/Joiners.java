@@ -38,6 +38,7 @@ public final class Joiners {
   private final NodeParts node;
   private final IntConsumer leaveOffice;
   private final BooleanSupplier bucketOutOfReach;
+  private final BooleanSupplier nodeIsWarming;
   private final Int2ObjectMap<Attempt> attempts = new Int2ObjectOpenHashMap<>();
   private final BitSet toLead = new BitSet();
   private long[] seenEpochs = {};
@@ -63,8 +64,14 @@ public final class Joiners {
 
   /**
    * @param leaveOffice is told of a partition in which another primary has shown a later epoch
+   * @param nodeIsWarming whether proxies are being told to pass this whole node over
    */
-  public Joiners(NodeParts node, IntConsumer leaveOffice, BooleanSupplier bucketOutOfReach) {
+  public Joiners(
+      NodeParts node,
+      IntConsumer leaveOffice,
+      BooleanSupplier bucketOutOfReach,
+      BooleanSupplier nodeIsWarming) {
+    this.nodeIsWarming = nodeIsWarming;
     this.bucketOutOfReach = bucketOutOfReach;
     this.node = node;
     this.leaveOffice = leaveOffice;
@@ -185,7 +192,9 @@ public final class Joiners {
   }
 
   private void awaitWarmth(Attempt attempt, WarmthWait wait) {
-    attempt.warm = wait.isOver();
+    // The reads of a primary that is passed over would go to standbys, which are cold.
+    boolean isPassedOver = toLead.get(attempt.offer.partition()) && nodeIsWarming.getAsBoolean();
+    attempt.warm = wait.isOver() && !isPassedOver;
     if (!attempt.warm && attempt.equals(attempts.get(attempt.offer.partition()))) {
       node.loop().schedule(WARMTH_POLL_NANOS, () -> awaitWarmth(attempt, wait));
     }
