@@ -42,6 +42,17 @@ Statements answered a second, of 14,000 offered, in five restarts of one cluster
 
 In the last row the proxy's compiler got 0.6 of a core, and the others no more than before. So only the proxy's keeps its priority, until it has caught up. Members' thresholds fall half as fast.
 
+The final build then met 10,500 statements a second on seven cores, with a restart of the earlier one between its two:
+
+| | `up`, s | At 12 s | At 16 s | At 20 s | At 24 s | The whole load at, s |
+|---|---|---|---|---|---|---|
+| Before | 6.5 | 1,740 | 4,170 | 5,390 | 6,210 | 30 |
+| After | 5.0; 5.3 | 3,880; 3,570 | 5,840; 6,580 | 8,960; 7,050 | 11,350; 7,090 | 24; 28 |
+
+**So the aim of 10 s is missed.** Four nodes' compilers take about 40 s of a core before the load fits, and the proxy's 12. No order of that work fits it into 10 s of eight cores beside the
+load. It would take compiled code in the cache, which JDK 25 cannot keep, or much less code on a request's path. Once the queue at the proxy has drained, the limit also follows the slow
+waits upwards, so that with 1,024 connections the excess waits in the clients and is no longer refused.
+
 ## An idle start
 
 Nine processes on one core, as in `StarvedStartTest`:
@@ -65,11 +76,21 @@ The test allows 15 s, so **it stays a known issue.** These are left, and even al
 | Start Raft with the long timeout, since a starved first leader steps down at once | 1.5 | Every other start would wait that long for its first election |
 | Map the cache at a fixed address | 0.7 | It gives up address randomization |
 
+The outside checker's `failover`, seed 752862, ran on three cores where it asks for four. It had no refusal and 3 late answers of 1,897, which took up to 5.3 s and had been sent 10 to 12 s after a
+start of everything. So it still failed. On four cores of another machine it had had 267 refusals and 60 late answers.
+
 ## Wrong guesses
 
 - That `up` ended with a fixed wait of 3 s. It was work: on three cores the same stretch took 0.9 s.
 - That excluding methods by a compiler directive would do for the thresholds. By HotSpot's design an excluded method is never compiled again, so that was not tried.
 - That a node should answer no reads until its window is loaded. That was not built, since the leak explained the same seconds.
+
+## A returning node sent reads to cold standbys
+
+A node of four, in a cluster with memory for 15%, returned after 30 s with its disk. Uniform traversals then had a median of 138 ms for 10 s in one run, and 14 in another, against 4. I expected
+a hand-over to a cold copy. But the misses were on the *other* nodes, and ended just when the returned one had filled its disk. It had taken over, by moves, the partitions that its disk still held,
+while it told proxies to pass the whole node over (P8a). So their reads went to standbys, and one cold partition of 128 slows over half of all traversals. Offers to lead already waited for that
+state to end, and now moves do too (`WarmingNodeTest`). The worst median was then 8 ms, against 6 before the return, in one run.
 
 ## After an outage of the bucket, and beyond its cap
 
