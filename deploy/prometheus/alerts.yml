@@ -24,6 +24,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The bucket is out of reach, or is not this cluster's
+      - alert: KeystoneFollowerBehind
+        expr: keystone_follower_lag_seconds > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Losing the region would lose more than seconds. `keystone status` says why
+      - alert: KeystoneFollowerNotPruned
+        expr: keystone_follower_unpruned_seconds > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: Deleted data may stay in the second bucket past the deadline for erasure
       - alert: KeystoneRepairStuck
         expr: keystone_partitions_under_replicated > 0
         for: 15m

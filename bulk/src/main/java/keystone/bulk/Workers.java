@@ -20,6 +20,11 @@ public final class Workers {
     void run(int worker) throws IOException;
   }
 
+  /** Does what is to be done with one of a list's items. */
+  public interface ItemTask<T> {
+    void run(T item) throws IOException;
+  }
+
   /** Does a numbered piece. */
   public interface Task {
     void run(int worker, int piece) throws IOException;
@@ -65,6 +70,11 @@ public final class Workers {
       }
       return piece < pieces;
     });
+  }
+
+  /** Starts no more threads than there are items. */
+  public <T> void forEach(String step, List<T> items, ItemTask<T> task) {
+    atMost(items.size()).forEach(step, items.size(), (_, at) -> task.run(items.get(at)));
   }
 
   public void onEach(Chore chore) {

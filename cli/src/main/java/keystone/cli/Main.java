@@ -12,6 +12,7 @@ import keystone.blob.BlobException;
 import keystone.cli.admin.AdminCommands;
 import keystone.cli.bulk.BackupCommand;
 import keystone.cli.bulk.ExportCommand;
+import keystone.cli.bulk.FollowCommand;
 import keystone.cli.bulk.ImportCommand;
 import keystone.cli.bulk.RestoreCommand;
 import keystone.cli.local.DownCommand;
@@ -63,6 +64,7 @@ public final class Main {
           ImportCommand.class,
           ExportCommand.class,
           BackupCommand.class,
+          FollowCommand.class,
           RestoreCommand.class,
           DirectoryCommand.class,
           StorageCommand.class,

@@ -8,6 +8,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Readings;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.FollowerStatus;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Slowness;
@@ -32,6 +33,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
       addNodes(out, status);
       addMembers(out, status);
       addPartitions(out, status);
+      addFollowers(out, status.followers());
       addLevels(out, status.levels());
       addRetentions(out, status.image().catalog());
       out.gauge(
@@ -88,6 +90,21 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
             members.get(position).toString(),
             status.memberSlowness().get(position) == slowness ? 1 : 0);
       }
+    }
+  }
+
+  private static void addFollowers(Readings out, List<FollowerStatus> followers) {
+    for (FollowerStatus copy : followers) {
+      out.gauges(
+              "follower_lag_seconds",
+              "The age of the oldest write that the copy in a second bucket lacks.",
+              "bucket")
+          .add(copy.bucket(), copy.lagMillis() / 1e3);
+      out.gauges(
+              "follower_unpruned_seconds",
+              "For how long that copy has held history that the cluster has given up.",
+              "bucket")
+          .add(copy.bucket(), copy.unprunedMillis() / 1e3);
     }
   }
 

@@ -19,6 +19,7 @@ import keystone.verify.fault.Folders;
 import keystone.verify.fault.Importer;
 import keystone.verify.fault.LocalCluster;
 import keystone.verify.fault.Nemesis;
+import keystone.verify.fault.SecondRegion;
 import keystone.verify.fault.Upgrade;
 import keystone.verify.load.Access;
 import keystone.verify.load.FeedReader;
@@ -107,7 +108,7 @@ public final class Main implements Callable<Integer> {
   @Option(
       names = "--copies",
       description =
-          "Also export, back up and restore from the history all the time, and check each copy in a new cluster.")
+          "Also export, back up, follow and restore from the history all the time, and check each copy in a new cluster.")
   boolean copies;
 
   // Checks that an import is all or nothing. It is off because imports take cores from the other
@@ -246,7 +247,8 @@ public final class Main implements Callable<Integer> {
     LocalCluster cluster = new LocalCluster(home, data);
     Path oldDisks = data.resolveSibling("old-disks");
     Path copied = data.resolveSibling("copies");
-    try (cluster) {
+    try (cluster;
+        SecondRegion far = new SecondRegion(cluster.commands(), copied.resolve("far"))) {
       List<String> options = shape.forUp();
       recorder.note("seed " + seed + ", " + options);
       drive(
@@ -254,8 +256,11 @@ public final class Main implements Callable<Integer> {
           cluster.start(options),
           (proxies, workload, end) -> {
             if (copies) {
+              // The release that is upgraded may have no follower.
+              boolean withFollower = later == null;
               workload.startCopies(
-                  new Copier(cluster, shape::forCopy, copied, recorder, proxies::nudge));
+                  new Copier(cluster, far, shape::forCopy, copied, recorder, proxies::nudge),
+                  withFollower);
             }
             startImports(workload, cluster.commands(), data.resolveSibling("import"));
             new Nemesis(cluster, workload, recorder, oldDisks, patience())

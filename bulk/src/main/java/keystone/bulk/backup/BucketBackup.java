@@ -8,9 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.atomic.LongAdder;
-import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.lease.Markers;
@@ -83,13 +81,6 @@ public final class BucketBackup {
     void drop(long version, String name);
   }
 
-  private record Described(
-      String name, byte[] bytes, long version, Instant time, SortedMap<String, Long> objects) {
-    Receipts receipts() {
-      return new Receipts(HistoryLayout.planOf(name));
-    }
-  }
-
   BucketBackup(Source source, Cluster cluster, BlobStore own, BlobStore target, Progress progress) {
     this.source = source;
     this.cluster = cluster;
@@ -136,7 +127,8 @@ public final class BucketBackup {
     }
     progress.update("Flushing", 0);
     Optional<Checkpoint> taken = cluster.take(checkpoint);
-    Optional<Described> described = taken.flatMap(this::describe);
+    Optional<Described> described =
+        taken.flatMap(each -> Described.find(own, source.clusterId(), each));
     // Another worker may have completed it meanwhile, and dropped its checkpoint.
     Optional<Described> complete =
         name == null ? Optional.empty() : completed(new BucketContents(target), checkpoint);
@@ -151,8 +143,10 @@ public final class BucketBackup {
                     .formatted(checkpoint, Checkpoint.MAX_NAMED)));
     requireUnclaimed(backup, checkpoint);
     Mark mark = cluster.mark();
-    Notice plan = new Notice(mark.office(), mark.version(), backup.objects.keySet());
-    Copies.await(target.put(HistoryLayout.planOf(backup.name), plan.encode(), Priority.DURABILITY));
+    Notice plan = new Notice(mark.office(), mark.version(), backup.objects().keySet());
+    Copies.await(
+        target.put(HistoryLayout.planOf(backup.name()), plan.encode(), Priority.DURABILITY));
+    requireNoFollower();
     return finish(checkpoint, backup, share, keep);
   }
 
@@ -166,10 +160,10 @@ public final class BucketBackup {
         leavesReceipt(share) ? complete.receipts().await(share, contents) : share.workers > 1;
     if (!isLateWorker
         && cluster.checkpoints().stream()
-            .noneMatch(each -> each.is(complete.version, checkpoint))) {
+            .noneMatch(each -> each.is(complete.version(), checkpoint))) {
       throw new BulkException(
           "the bucket already has the complete backup '%s', of %s. No new one was made. Give each backup a new --name, or none."
-              .formatted(checkpoint, complete.time));
+              .formatted(checkpoint, complete.time()));
     }
   }
 
@@ -182,30 +176,19 @@ public final class BucketBackup {
     if (isClaimed(Set.of())) {
       throw claimed();
     }
-    try (EndpointList endpoints = new EndpointList(target)) {
-      endpoints.forget();
-      endpoints.mend();
-      boolean established = endpoints.check();
-      if (established) {
-        endpoints.moveMisplaced(object ->
-            (BucketLayout.clusterOf(object) != 0 || HistoryLayout.isRemoval(object))
-                && !Markers.isMarkerOrVote(object)
-                && !hasClaim(BucketLayout.clusterOf(object)));
-      }
-      BucketContents contents = new BucketContents(target);
-      // Another worker may have begun meanwhile.
-      if (!established && !endpoints.check()) {
-        Set<Long> guests = BucketLayout.clustersOf(contents.names());
-        guests.removeIf(this::hasClaim);
-        endpoints.establish(
-            contents,
-            object ->
-                BucketLayout.isOfGraph(object) && guests.contains(BucketLayout.clusterOf(object)));
-      }
-      contents
-          .series()
-          .requireContinuedBy(source, cluster.mark().version(), cluster::includes, "bucket");
-      return contents;
+    requireNoFollower();
+    EndpointList.prepare(target);
+    BucketContents contents = new BucketContents(target);
+    contents
+        .series()
+        .requireContinuedBy(source, cluster.mark().version(), cluster::includes, "bucket");
+    return contents;
+  }
+
+  /** Each would delete what only the other needs (K17). */
+  private void requireNoFollower() {
+    if (!Copies.await(target.list(HistoryLayout.FOLLOWERS)).isEmpty()) {
+      throw new BulkException("that bucket is for a follower's copy. Give backups another.");
     }
   }
 
@@ -215,33 +198,33 @@ public final class BucketBackup {
       Adoption.mark(target, backup.receipts().of(share));
     }
     BucketContents contents = new BucketContents(target);
-    long missing = contents.countLacking(backup.objects);
+    long missing = contents.countLacking(backup.objects());
     if (missing == 0) {
       requireUnclaimed(backup, checkpoint);
       BucketContents with = complete(backup, contents);
       requireUnclaimed(backup, checkpoint);
-      cluster.drop(backup.version, checkpoint);
-      new BucketPruning(target, progress).run(cluster, source, with, backup.name, keep);
-    } else if (backup.objects.entrySet().stream()
+      cluster.drop(backup.version(), checkpoint);
+      new BucketPruning(target, progress).run(cluster, source, with, backup.name(), keep);
+    } else if (backup.objects().entrySet().stream()
         .anyMatch(object ->
             share.has(object.getKey()) && !contents.has(object.getKey(), object.getValue()))) {
       throw overtaken();
     }
-    long sizeBytes = backup.objects.values().stream().mapToLong(size -> size).sum();
-    return new Result(checkpoint, backup.version, backup.time, sizeBytes, copiedBytes, missing);
+    long sizeBytes = backup.objects().values().stream().mapToLong(size -> size).sum();
+    return new Result(checkpoint, backup.version(), backup.time(), sizeBytes, copiedBytes, missing);
   }
 
   /** Returns how many bytes it has copied. */
   private long copy(Described backup, Share share) {
     BucketContents contents = new BucketContents(target);
-    Optional<Duration> threat = BucketPruning.threatTo(contents, backup.objects.keySet());
-    if (threat.isPresent() && !contents.names().contains(backup.name)) {
+    Optional<Duration> threat = BucketPruning.threatTo(contents, backup.objects().keySet());
+    if (threat.isPresent() && !contents.names().contains(backup.name())) {
       throw new BulkException(
           "another run is removing objects that this backup needs. Run it again once that has ended, or in %d minutes if it was killed."
               .formatted(threat.get().toMinutes() + 1));
     }
     List<Map.Entry<String, Long>> objects =
-        backup.objects.entrySet().stream().filter(object -> share.has(object.getKey())).toList();
+        backup.objects().entrySet().stream().filter(object -> share.has(object.getKey())).toList();
     LongAdder copiedBytes = new LongAdder();
     try (Passage passage = new Passage()) {
       new Workers(Copies.WORKERS, progress)
@@ -279,17 +262,17 @@ public final class BucketBackup {
 
   /** Writes the description, and returns what the bucket holds with it. */
   private BucketContents complete(Described backup, BucketContents before) {
-    if (before.names().contains(backup.name) && before.series().unreadable().isEmpty()) {
+    if (before.names().contains(backup.name()) && before.series().unreadable().isEmpty()) {
       return before;
     }
 
-    Copies.await(target.put(backup.name, ByteBuffer.wrap(backup.bytes), Priority.DURABILITY));
+    Copies.await(target.put(backup.name(), ByteBuffer.wrap(backup.bytes()), Priority.DURABILITY));
     BucketContents after = new BucketContents(target);
     // A later run may have taken this one for dead, and removed its plan.
-    if (after.countLacking(backup.objects) > 0
-        || (!after.hasPlanOf(backup.name)
-            && BucketPruning.threatTo(after, backup.objects.keySet()).isPresent())) {
-      Copies.await(target.delete(backup.name));
+    if (after.countLacking(backup.objects()) > 0
+        || (!after.hasPlanOf(backup.name())
+            && BucketPruning.threatTo(after, backup.objects().keySet()).isPresent())) {
+      Copies.await(target.delete(backup.name()));
       throw overtaken();
     }
     return after;
@@ -307,37 +290,14 @@ public final class BucketBackup {
                     .formatted(checkpoint));
           }
           return Copies.find(target, backup.place())
-              .flatMap(object -> read(target, object, checkpoint));
+              .flatMap(object -> Described.read(target, object, checkpoint));
         });
-  }
-
-  private Optional<Described> describe(Checkpoint checkpoint) {
-    String folder = new HistoryLayout(source.clusterId(), 0).descriptionFolder();
-    // A change of coordinator can leave two, and all workers must take the same.
-    return HistoryLayout.parse(Copies.await(own.list(folder))).stream()
-        .filter(entry -> entry.isOf(checkpoint))
-        .flatMap(entry -> read(own, entry.object(), checkpoint.name()).stream())
-        .findFirst();
-  }
-
-  private static Optional<Described> read(BlobStore bucket, BlobInfo object, String checkpoint) {
-    return Copies.unlessGone(bucket, object)
-        .flatMap(bytes ->
-            Optional.of(Description.decode(bytes, object.name()))
-                .filter(found -> found.name().equals(checkpoint))
-                .map(found ->
-                    new Described(
-                        object.name(),
-                        bytes,
-                        found.version(),
-                        Instant.ofEpochMilli(found.timeMillis()),
-                        found.objectSizes())));
   }
 
   /** A claim is for good, so the backup is given up. */
   private void requireUnclaimed(Described backup, String checkpoint) {
-    if (isClaimed(backup.objects.keySet())) {
-      cluster.drop(backup.version, checkpoint);
+    if (isClaimed(backup.objects().keySet())) {
+      cluster.drop(backup.version(), checkpoint);
       throw claimed();
     }
   }
@@ -349,11 +309,7 @@ public final class BucketBackup {
   private boolean isClaimed(Set<String> objects) {
     Set<Long> clusters = BucketLayout.clustersOf(objects);
     clusters.add(source.clusterId());
-    return clusters.stream().anyMatch(this::hasClaim);
-  }
-
-  private boolean hasClaim(long clusterId) {
-    return Copies.await(Markers.isClaimed(target, clusterId));
+    return clusters.stream().anyMatch(each -> Copies.await(Markers.isClaimed(target, each)));
   }
 
   private static BulkException claimed() {

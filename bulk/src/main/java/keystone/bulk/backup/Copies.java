@@ -25,6 +25,7 @@ import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.BackupFile.Copy;
 import keystone.runtime.Checked;
+import keystone.store.history.Replay;
 import keystone.store.page.BlobSink;
 import keystone.store.page.ObjectCheck;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ record Copies(BackupFolder folder) {
     try {
       Copy copy = new Copy(name, sizeBytes, fetch(blobs, name, sizeBytes, fetched));
       if (!ObjectCheck.isSound(fetched)) {
-        throw corrupt(name);
+        throw new Corrupt(name);
       }
       // The file may be the bucket's already, if a run that mended it failed later.
       if (earlier != null
@@ -64,10 +65,15 @@ record Copies(BackupFolder folder) {
     }
   }
 
-  static BulkException corrupt(String name) {
-    return new BulkException(
-        "the object %s is corrupt in the bucket: one of its pages fails its checksum."
-            .formatted(name));
+  /** No later reading of the object would fare better. */
+  static final class Corrupt extends BulkException {
+    private static final long serialVersionUID = 1;
+
+    Corrupt(String name) {
+      super(
+          "the object %s is corrupt in the bucket: one of its pages fails its checksum."
+              .formatted(name));
+    }
   }
 
   /** Returns the checksum of what it has written. */
@@ -147,6 +153,11 @@ record Copies(BackupFolder folder) {
           }
           return Optional.empty();
         });
+  }
+
+  /** Whether a store gives an object's last byte. */
+  static boolean exists(BlobStore blobs, String name, long sizeBytes) {
+    return await(Markers.found(blobs.get(name, sizeBytes - 1, 1, Replay.PATIENT))).isPresent();
   }
 
   static Optional<BlobInfo> find(BlobStore blobs, String name) {

@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
+import keystone.blob.lease.Markers;
 import keystone.bulk.BulkException;
 import keystone.store.history.HistoryLayout;
+import keystone.store.manifest.BucketLayout;
 
 /**
  * Holds every command to the list of endpoints with which a bucket of backups was first used (K12).
@@ -37,8 +39,34 @@ final class EndpointList implements AutoCloseable {
     endpoints = bucket.endpoints();
   }
 
+  /** Readies a bucket for copies, and throws if it was first used with other endpoints. */
+  static void prepare(BlobStore bucket) {
+    Predicate<Long> hasClaim = cluster -> Copies.await(Markers.isClaimed(bucket, cluster));
+    try (EndpointList endpoints = new EndpointList(bucket)) {
+      endpoints.forget();
+      endpoints.mend();
+      if (endpoints.check()) {
+        endpoints.moveMisplaced(object ->
+            (BucketLayout.clusterOf(object) != 0 || HistoryLayout.isRemoval(object))
+                && !Markers.isMarkerOrVote(object)
+                && !hasClaim.test(BucketLayout.clusterOf(object)));
+        return;
+      }
+      BucketContents contents = new BucketContents(bucket);
+      // Another worker may have begun meanwhile.
+      if (!endpoints.check()) {
+        Set<Long> guests = BucketLayout.clustersOf(contents.names());
+        guests.removeIf(hasClaim);
+        endpoints.establish(
+            contents,
+            object ->
+                BucketLayout.isOfGraph(object) && guests.contains(BucketLayout.clusterOf(object)));
+      }
+    }
+  }
+
   /** Keeps what an earlier backup through this store has found from deciding the next check. */
-  void forget() {
+  private void forget() {
     endpoints.forEach(endpoint -> endpoint.store().recognizeBy(null, false));
   }
 
@@ -47,7 +75,7 @@ final class EndpointList implements AutoCloseable {
    * only if all of a list's places are on these endpoints, and those that lack their own hold
    * nothing that the list's order could matter to.
    */
-  void mend() {
+  private void mend() {
     List<Set<String>> found = list(FOLDER);
     for (String list : listsIn(found)) {
       // Listed after the others, so that one store at two addresses cannot seem to be two.
@@ -149,7 +177,7 @@ final class EndpointList implements AutoCloseable {
   }
 
   /** Records the list, unless what release 0.3.0 has left in the bucket speaks against it. */
-  void establish(BucketContents contents, Predicate<String> isOfBackups) {
+  private void establish(BucketContents contents, Predicate<String> isOfBackups) {
     List<String> objects = contents.names().stream().filter(isOfBackups).toList();
     if (!objects.isEmpty()) {
       requireInPlace(objects);

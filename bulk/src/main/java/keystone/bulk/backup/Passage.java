@@ -26,7 +26,7 @@ final class Passage implements AutoCloseable {
   /** Throws if the object is missing or damaged. */
   void check(BlobStore blobs, String name, long sizeBytes) throws IOException {
     if (!isSound(blobs, name, sizeBytes)) {
-      throw Copies.corrupt(name);
+      throw new Copies.Corrupt(name);
     }
   }
 

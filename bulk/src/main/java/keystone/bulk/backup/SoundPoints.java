@@ -2,6 +2,7 @@ package keystone.bulk.backup;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -141,18 +142,7 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
               byte[] bytes =
                   Copies.await(source.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT));
               try {
-                ChangeFile.read(
-                    file,
-                    bytes,
-                    _ -> true,
-                    part -> {
-                      for (Change change : part.changes()) {
-                        if (change instanceof Change.AttachSegment segment) {
-                          attached.putAll(
-                              new Manifest(0, List.of(SegmentRef.of(segment))).objectSizes());
-                        }
-                      }
-                    });
+                attached.putAll(attachedBy(file, bytes));
               } catch (FormatException e) {
                 throw new BulkException(e.getMessage() + ".", e);
               }
@@ -161,6 +151,23 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
         .ifPresent(name -> {
           throw new BulkException("the bucket lacks the imported object " + name + ".");
         });
+  }
+
+  /** Checks a file of changes, and returns the sizes of the objects that its commits attach. */
+  static Map<String, Long> attachedBy(ChangeFileRef file, byte[] bytes) {
+    Map<String, Long> attached = new HashMap<>();
+    ChangeFile.read(
+        file,
+        bytes,
+        _ -> true,
+        part -> {
+          for (Change change : part.changes()) {
+            if (change instanceof Change.AttachSegment segment) {
+              attached.putAll(new Manifest(0, List.of(SegmentRef.of(segment))).objectSizes());
+            }
+          }
+        });
+    return attached;
   }
 
   /** Throws unless every page of the checkpoint's objects is sound. */
@@ -194,10 +201,7 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
             objects.size(),
             (_, at) -> {
               Map.Entry<String, Long> object = objects.get(at);
-              if (Copies.await(
-                      Markers.found(
-                          source.get(object.getKey(), object.getValue() - 1, 1, Replay.PATIENT)))
-                  .isEmpty()) {
+              if (!Copies.exists(source, object.getKey(), object.getValue())) {
                 missing.add(object.getKey());
               }
             });

@@ -90,9 +90,9 @@ final class EraseCommand implements Callable<Integer> {
             poll.awaitRewrites(this::waiting);
             history.renew(version).ifPresent(this::reportLost);
             poll.run(this::waiting);
-            history.finish();
             return poll;
           });
+      BucketResidue ofCopies = session.call(_ -> history.finish());
       if (done.mayReturn() > 0) {
         spec.commandLine()
             .getOut()
@@ -107,7 +107,8 @@ final class EraseCommand implements Callable<Integer> {
                 "%d partitions got a new primary in the last 15 minutes. If an earlier one left an upload unanswered, it may still arrive. The nodes go on looking for those until then.%n",
                 done.youngTerms());
       }
-      conclude(spec.commandLine().getOut(), version, skipped, done.residue(), vouched);
+      conclude(
+          spec.commandLine().getOut(), version, skipped, done.residue().and(ofCopies), vouched);
     }
     return 0;
   }

@@ -1,41 +1,17 @@
 package keystone.cli.bulk;
 
-import java.net.URI;
-import java.util.List;
 import keystone.blob.s3.S3Settings;
 import keystone.bulk.backup.BucketBackup;
 import keystone.cli.BadFlags;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of {@code backup} that send it to another bucket. */
 final class BucketFlags {
   private static final int MAX_NAME_CHARS = 100;
 
-  @Option(
-      names = "--to-bucket",
-      paramLabel = "NAME",
-      description = "Instead, copy to this bucket, which the same credentials reach.")
-  private @Nullable String bucket;
-
-  @Option(
-      names = "--to-endpoint",
-      paramLabel = "URL",
-      split = ",",
-      description = "That bucket's S3 servers, if not the cluster's.")
-  private @Nullable List<URI> endpoints;
-
-  @Option(
-      names = "--to-region",
-      paramLabel = "NAME",
-      description = "Its region, if not the cluster's.")
-  private @Nullable String region;
-
-  @Option(
-      names = "--to-kms-key",
-      paramLabel = "ID",
-      description = "Its key for aws:kms, if not the cluster's.")
-  private @Nullable String kmsKey;
+  @Mixin private TargetFlags target;
 
   @Option(
       names = "--name",
@@ -55,13 +31,13 @@ final class BucketFlags {
 
   /** Null if the flags ask for a folder, which they must if and only if one is named. */
   @Nullable S3Settings target(S3Settings own, boolean namesFolder) {
-    if (namesFolder == (bucket != null || endpoints != null)) {
+    if (namesFolder == target.namesBucket()) {
       throw new BadFlags("give either --to, or --to-bucket or --to-endpoint");
     }
     if (workers < 1 || worker < 0 || worker >= workers) {
       throw new BadFlags("--worker must be from 0 to one less than --workers");
     }
-    if (namesFolder && (name != null || workers > 1 || region != null || kmsKey != null)) {
+    if (namesFolder && (name != null || workers > 1 || target.hasAny())) {
       throw new BadFlags(
           "--to-region, --to-kms-key, --name and --workers are for a backup to a bucket");
     }
@@ -69,9 +45,7 @@ final class BucketFlags {
       throw new BadFlags(
           "give every worker the same --name, of 1 to " + MAX_NAME_CHARS + " characters");
     }
-    return namesFolder
-        ? null
-        : BadFlags.checking(() -> own.elsewhere(endpoints, bucket, region, kmsKey));
+    return namesFolder ? null : target.beside(own);
   }
 
   @Nullable String name() {

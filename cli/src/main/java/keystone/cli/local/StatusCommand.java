@@ -134,6 +134,7 @@ public final class StatusCommand implements Callable<Integer> {
         out.println(cluster.settings().summary() + ".");
         cluster.settings().ignoredFlags().forEach(line -> out.println(line + "."));
       }
+      cluster.followers().forEach(copy -> out.println(copy.describe()));
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",
           cluster.version(),

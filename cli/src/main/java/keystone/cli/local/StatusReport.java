@@ -8,6 +8,7 @@ import java.util.Map;
 import keystone.model.catalog.RestoreFence;
 import keystone.monitor.NodeProbes;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.FollowerStatus;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.netty.NettyLoop;
@@ -60,6 +61,7 @@ record StatusReport(
       @Nullable Settings settings,
       @Nullable String maintainedZone,
       boolean restoring,
+      List<FollowerStatus> followers,
       List<Node> nodes) {}
 
   /** The cluster's settings, and the sentences that tell of nodes' flags that differ. */
@@ -168,6 +170,7 @@ record StatusReport(
         Settings.of(status.settings()),
         status.maintainedZone().orElse(null),
         RestoreFence.standsIn(status.image().catalog()),
+        status.followers(),
         status.image().nodes().stream()
             .map(node -> node(node, status, details.get(node.id())))
             .sorted(Comparator.comparing(Node::name))

@@ -53,7 +53,8 @@ final class NoProxyTest {
             List.of(),
             List.of(),
             LevelSupport.of(Level.NEWEST, 0, List.of()),
-            SettingsStatus.NONE);
+            SettingsStatus.NONE,
+            List.of());
     return StatusReport.of(status, null, null).serving();
   }
 }

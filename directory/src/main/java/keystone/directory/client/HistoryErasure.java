@@ -8,9 +8,11 @@ import java.util.function.Predicate;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.FollowerReport;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
+import keystone.wire.storage.BucketResidue;
 
 /**
  * Takes what was deleted by a version out of the history, which costs all history from before then
@@ -77,13 +79,32 @@ public final class HistoryErasure {
     return Optional.of(Duration.ofMillis(ready.timeMillis() - earliestMillis));
   }
 
-  /** Waits until the history that was given up has left the bucket. */
-  public void finish() {
-    look(
-        "the earlier history is being deleted",
-        now ->
-            now.state().checkpoints().stream().noneMatch(Checkpoint::isDropped)
-                && now.state().archive().swept() >= now.state().archive().start());
+  /**
+   * Waits until the history that was given up has left the bucket, and each follower's (K19).
+   * Returns what the followers' stores may keep even so.
+   */
+  public BucketResidue finish() {
+    HistoryReply swept =
+        look(
+            "the earlier history is being deleted",
+            now ->
+                now.state().checkpoints().stream().noneMatch(Checkpoint::isDropped)
+                    && now.state().archive().swept() >= now.state().archive().start());
+    long start = swept.state().archive().start();
+    BucketResidue residue = BucketResidue.NONE;
+    for (FollowerReport copy : swept.followers()) {
+      String bucket = copy.bucket();
+      residue =
+          look(
+                  "the copy in %s has not been pruned. Start its follower, or delete the copy and run 'keystone follow --forget %s'"
+                      .formatted(bucket, bucket),
+                  now -> now.follower(bucket).map(each -> each.swept() >= start).orElse(true))
+              .follower(bucket)
+              .map(FollowerReport::residue)
+              .map(residue::and)
+              .orElse(residue);
+    }
+    return residue;
   }
 
   private void apply(HistoryCommand command) {

@@ -42,6 +42,7 @@ final class AdminService {
   private final MemberLevels memberLevels;
   private final SettingsKeeper settings;
   private final Supplier<List<String>> stalledJobs;
+  private final ArchiveLag archiveLag;
 
   /** By id, why each of the latest commands was refused, or nothing if it was applied. */
   private final LinkedHashMap<Long, String> answered = new LinkedHashMap<>();
@@ -57,7 +58,8 @@ final class AdminService {
       SlowMembers slowMembers,
       MemberLevels memberLevels,
       SettingsKeeper settings,
-      Supplier<List<String>> stalledJobs) {
+      Supplier<List<String>> stalledJobs,
+      ArchiveLag archiveLag) {
     this.position = position;
     this.office = office;
     this.state = state;
@@ -67,6 +69,7 @@ final class AdminService {
     this.detector = detector;
     this.slowMembers = slowMembers;
     this.stalledJobs = stalledJobs;
+    this.archiveLag = archiveLag;
     this.memberLevels = memberLevels;
     this.settings = settings;
   }
@@ -125,7 +128,8 @@ final class AdminService {
         balancer.partitionBytes(),
         stalledJobs.get(),
         levelSupport(0),
-        settings.status());
+        settings.status(),
+        archiveLag.followers());
   }
 
   /** Returns why the command is refused, or nothing. */

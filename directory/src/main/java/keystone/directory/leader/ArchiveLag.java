@@ -1,56 +1,86 @@
 package keystone.directory.leader;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
+import keystone.wire.directory.FollowerStatus;
+import keystone.wire.history.FollowerReport;
+import keystone.wire.history.HistoryBounds;
 
 /**
- * Times the oldest change that the archive lacks. Every member does, so that an election does not
- * start the count again.
+ * Times the oldest change that the archive lacks, and that each of its copies does. Every member
+ * does, so that an election does not start the count again.
  */
 public final class ArchiveLag {
-  /** Notes are this share of the lag apart, so that a long one takes few. */
-  private static final int NOTES_A_LAG = 64;
-
-  private record Note(long changedAt, long seenAtNanos) {}
+  private record Copy(FollowerReport report, Backlog uncopied, Backlog unpruned) {
+    FollowerStatus status() {
+      return new FollowerStatus(
+          report.bucket(),
+          report.through() > 0,
+          Math.ceilDiv(uncopied.age().toNanos(), 1_000_000),
+          unpruned.age().toMillis(),
+          report.trouble());
+    }
+  }
 
   private final Loop loop;
-  private final ArrayDeque<Note> unarchived = new ArrayDeque<>();
+  private final Backlog unarchived;
+  private Map<String, Copy> copies = Map.of();
+  private List<FollowerReport> reports = List.of();
 
   public ArchiveLag(Loop loop) {
     this.loop = loop;
+    unarchived = new Backlog(loop);
   }
 
   /** Call it after each entry. */
   public void follow(DirectoryState state) {
-    follow(state.history().bounds(state.version()).frontier(), state.changedAt());
+    HistoryBounds bounds = state.history().bounds(state.version());
+    follow(bounds.frontier(), state.changedAt());
+    followCopies(state.followers(), bounds.start(), state.changedAt());
   }
 
   void follow(long frontier, long changedAt) {
-    while (!unarchived.isEmpty() && unarchived.getFirst().changedAt <= frontier) {
-      unarchived.removeFirst();
+    unarchived.follow(frontier, changedAt);
+  }
+
+  void followCopies(List<FollowerReport> latest, long start, long changedAt) {
+    if (!latest.equals(reports)) {
+      reports = latest;
+      Map<String, Copy> earlier = copies;
+      copies = new TreeMap<>();
+      for (FollowerReport report : latest) {
+        Copy known = earlier.get(report.bucket());
+        copies.put(
+            report.bucket(),
+            known == null
+                ? new Copy(report, new Backlog(loop), new Backlog(loop))
+                : new Copy(report, known.uncopied, known.unpruned));
+      }
     }
-    if (changedAt > frontier
-        && (unarchived.isEmpty()
-            || ageNanos(unarchived.getLast()) > ageNanos(unarchived.getFirst()) / NOTES_A_LAG)) {
-      unarchived.add(new Note(changedAt, loop.nowNanos()));
+    for (Copy copy : copies.values()) {
+      // A copy that has nothing yet lacks even a graph that has never changed.
+      copy.uncopied.follow(copy.report.through(), Math.max(1, changedAt));
+      copy.unpruned.follow(copy.report.swept(), start);
     }
+  }
+
+  List<FollowerStatus> followers() {
+    return copies.values().stream().map(Copy::status).toList();
   }
 
   /** What operators are told of an archive that is a minute behind. */
   Optional<String> stalled() {
-    Duration behind = Duration.ofNanos(unarchived.isEmpty() ? 0 : ageNanos(unarchived.getFirst()));
+    Duration behind = unarchived.age();
     return behind.toMinutes() == 0
         ? Optional.empty()
         : Optional.of(
             "The archive lacks the writes of the last "
                 + behind.toSeconds()
                 + " s. It needs every partition, and the bucket");
-  }
-
-  private long ageNanos(Note note) {
-    return loop.nowNanos() - note.seenAtNanos;
   }
 }

@@ -69,6 +69,7 @@ final class HistoryService {
         routes ? deltas.since(request.imageVersion()) : Deltas.NONE,
         routes ? state.sessions().decisions() : NO_DECISIONS,
         routes ? lostPartitions.get() : List.of(),
-        routes ? state.cutoffs() : CutoffLog.EMPTY);
+        routes ? state.cutoffs() : CutoffLog.EMPTY,
+        state.followers());
   }
 }

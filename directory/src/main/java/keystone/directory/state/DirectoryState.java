@@ -24,6 +24,7 @@ import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.UploadBarrier;
+import keystone.wire.history.FollowerReport;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.RebuiltCopy;
 
@@ -47,6 +48,7 @@ public final class DirectoryState {
   private final BitSet anchored = new BitSet();
   private final BarrierTable barriers = new BarrierTable();
   private final HistoryTable history = new HistoryTable();
+  private final FollowerTable followers = new FollowerTable();
   private List<NotedObject> newestObjects = List.of();
   private CutoffLog cutoffs = CutoffLog.EMPTY;
   private ClusterImage image;
@@ -117,6 +119,10 @@ public final class DirectoryState {
 
   public HistoryTable history() {
     return history;
+  }
+
+  public List<FollowerReport> followers() {
+    return followers.reports();
   }
 
   /** Those that the change feed's next epoch needs (D8). */
@@ -345,6 +351,8 @@ public final class DirectoryState {
         reinstate(rebuilt);
       }
       case HistoryCommand.Release() when has(Level.SECOND) -> history.beginErasure(version);
+      case HistoryCommand.Follow(FollowerReport report) -> followers.hear(report);
+      case HistoryCommand.Unfollow(String bucket) -> followers.forget(bucket);
       default -> {}
     }
     history.apply(change, version, ownerRecord.ownerEpoch());
@@ -466,6 +474,9 @@ public final class DirectoryState {
     offices.write(out);
     catalog.settings.write(out);
     history.write(out);
+    if (out.has(Level.THIRD)) {
+      followers.write(out);
+    }
     if (out.has(Level.SECOND)) {
       out.writeVarInt(catalog.lastInheritedId);
       cutoffs.write(out);
@@ -516,6 +527,9 @@ public final class DirectoryState {
     }
     if (format >= 5) {
       state.history.read(in);
+      if (in.has(Level.THIRD)) {
+        state.followers.read(in);
+      }
     }
     if (in.has(Level.SECOND)) {
       state.catalog.lastInheritedId = in.readVarInt();

@@ -135,7 +135,10 @@ public final class HistoryTable {
                   inheritance.released());
       case HistoryCommand.Release() -> release(version);
       case HistoryCommand.Reinstate rebuilt -> restartArchive(rebuilt, change, version, ownerEpoch);
-      case HistoryCommand.Pass(), HistoryCommand.OutdateWrites() -> {}
+      case HistoryCommand.Pass(),
+          HistoryCommand.OutdateWrites(),
+          HistoryCommand.Follow _,
+          HistoryCommand.Unfollow _ -> {}
     }
     publish();
   }

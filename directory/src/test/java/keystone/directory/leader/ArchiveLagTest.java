@@ -3,7 +3,10 @@ package keystone.directory.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import keystone.simkit.Simulation;
+import keystone.wire.history.FollowerReport;
+import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.Test;
 
 final class ArchiveLagTest {
@@ -20,6 +23,28 @@ final class ArchiveLagTest {
 
     lag.follow(150, 160);
     assertThat(lag.stalled()).isEmpty();
+  }
+
+  @Test
+  void aCopyIsTimedAcrossItsReportsUntilItIsForgotten() {
+    for (int second = 1; second <= 10; second++) {
+      lag.followCopies(List.of(reportOf(Math.min(second, 6))), 1, second);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(lag.followers().getFirst().describe())
+        .isEqualTo("The copy in far lacks the writes of the last 4.0 s.");
+
+    lag.followCopies(List.of(reportOf(10)), 8, 10);
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(lag.followers().getFirst().describe())
+        .contains("has every write", "due for pruning for 2 minutes");
+
+    lag.followCopies(List.of(), 8, 10);
+    assertThat(lag.followers()).isEmpty();
+  }
+
+  private static FollowerReport reportOf(long through) {
+    return new FollowerReport("far", through, 1, BucketResidue.NONE, "");
   }
 
   @Test

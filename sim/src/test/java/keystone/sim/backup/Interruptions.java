@@ -19,6 +19,48 @@ final class Interruptions {
         });
   }
 
+  /** Refuses all uploads and deletes once so many have added or removed a name. */
+  static BlobStore fatalAfterChanges(BlobStore bucket, int changes) {
+    return new ForwardingBlobStore(bucket) {
+      private int left = changes;
+
+      @Override
+      public synchronized CompletableFuture<Void> put(
+          String name, ByteBuffer content, Priority priority) {
+        // Each run would begin a new record of the endpoints, until one has ended it.
+        count(!has(name) && !name.startsWith("history/endpoints/"));
+        return super.put(name, content, priority);
+      }
+
+      @Override
+      public synchronized CompletableFuture<Void> delete(String name) {
+        count(has(name));
+        return super.delete(name);
+      }
+
+      private boolean has(String name) {
+        return list(name).join().stream().anyMatch(object -> object.name().equals(name));
+      }
+
+      private void count(boolean isChange) {
+        if (left == 0) {
+          throw new IllegalStateException("killed");
+        }
+        left -= isChange ? 1 : 0;
+      }
+    };
+  }
+
+  static BlobStore beforeDeletes(BlobStore bucket, Runnable event) {
+    return new ForwardingBlobStore(bucket) {
+      @Override
+      public synchronized CompletableFuture<Void> delete(String name) {
+        event.run();
+        return super.delete(name);
+      }
+    };
+  }
+
   static BlobStore before(BlobStore bucket, String upload, Runnable event) {
     return new ForwardingBlobStore(bucket) {
       @Override

@@ -4,18 +4,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.Urgency;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.backup.BucketBackup;
@@ -24,6 +26,7 @@ import keystone.bulk.backup.PointChoice;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Clusters that descend from each other back up to the same buckets, and are restored there. After
  * each step of a seeded sequence, every live graph and every backup that should be kept is whole.
+ * Each cluster also has a follower, which is often killed, and whose copy is some graph that it has
+ * had.
  */
 @Timeout(900)
 @Execution(ExecutionMode.CONCURRENT)
@@ -39,6 +44,8 @@ final class SharedBucketsTest {
   private static final int STEPS = 50;
   private static final int MAX_LIVE = 3;
   private static final String NAMES = "MATCH (p:Person) RETURN p.name";
+
+  private static final PointChoice LATEST = new PointChoice(Instant.MAX, null, null);
 
   /** Longer than it takes to archive a write, and to delete garbage. */
   private static final Duration SETTLING = Duration.ofSeconds(3);
@@ -49,7 +56,20 @@ final class SharedBucketsTest {
   private final List<Kept> kept = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
   private final Random random = new Random();
+  private final Map<Site, Copy> copies = new HashMap<>();
+
+  /** For followers and imports, so that the seed's own draws are left to the steps. */
+  private final Random aside = new Random();
+
+  @TempDir private Path folder;
   private int lastNumber;
+
+  /**
+   * A follower's bucket.
+   *
+   * @param graphs those that its cluster has had since the follower last caught up
+   */
+  private record Copy(MemoryBlobStore bucket, int ownerEpoch, List<Set<Object>> graphs) {}
 
   /**
    * A running cluster.
@@ -78,6 +98,7 @@ final class SharedBucketsTest {
   @MethodSource("seeds")
   void nothingThatIsNeededIsEverDeleted(long seed) {
     random.setSeed(seed);
+    aside.setSeed(-seed);
     Site first = new Site(estate, random.nextLong(), newBucket());
     first.run("CREATE INDEX FOR (p:Person) ON (p.name)");
     live.add(new Live(first, new ArrayList<>(List.of(first)), new HashSet<>(), new HashSet<>()));
@@ -88,6 +109,7 @@ final class SharedBucketsTest {
       for (int step = 0; step < STEPS; step++) {
         takeStep(any(live));
         estate.runFor(SETTLING);
+        live.forEach(this::followForAWhile);
         checkAll();
       }
     } catch (RuntimeException | AssertionError e) {
@@ -150,11 +172,71 @@ final class SharedBucketsTest {
                 .formatted(random.nextInt(3)));
     gone.forEach(cluster.names::remove);
     cluster.deleted.addAll(gone);
+    noteGraph(cluster);
     cluster.names.addAll(
         cluster.site.run(
             "UNWIND range(%d, %d) AS n CREATE (p:Person {n: n, name: '<person ' + n + '>'}) RETURN p.name"
                 .formatted(lastNumber + 1, lastNumber + 9)));
     lastNumber += 9;
+    noteGraph(cluster);
+    if (aside.nextInt(3) == 0) {
+      String name = "<imported " + lastNumber + ">";
+      cluster.site.importPeople(folder, List.of(name));
+      cluster.names.add(name);
+      noteGraph(cluster);
+    }
+  }
+
+  private void noteGraph(Live cluster) {
+    copyOf(cluster).graphs.add(Set.copyOf(cluster.names));
+  }
+
+  /** A take-bucket calls for a new one. */
+  private Copy copyOf(Live cluster) {
+    int ownerEpoch = cluster.site.ownerEpoch();
+    return copies.compute(
+        cluster.site,
+        (_, copy) ->
+            copy != null && copy.ownerEpoch == ownerEpoch
+                ? copy
+                : new Copy(
+                    new MemoryBlobStore(Runnable::run),
+                    ownerEpoch,
+                    new ArrayList<>(List.of(Set.copyOf(cluster.names)))));
+  }
+
+  private void followForAWhile(Live cluster) {
+    if (aside.nextInt(3) > 0) {
+      return;
+    }
+    Copy copy = copyOf(cluster);
+    boolean hadGraph = isRestorable(copy);
+    try {
+      cluster.site.follow(Interruptions.fatalAfterChanges(copy.bucket, 1 + aside.nextInt(30)));
+      copy.graphs.clear();
+      noteGraph(cluster);
+      hadGraph = true;
+    } catch (IllegalStateException e) {
+      assertThat(e).hasMessage("killed");
+    }
+    if (hadGraph) {
+      assertThat(isRestorable(copy)).as("the copy of %016x", cluster.site.id()).isTrue();
+    }
+    if (hadGraph && aside.nextInt(6) == 0) {
+      Site far = new Site(estate, aside.nextLong(), new MemoryBlobStore(Runnable::run));
+      far.restoreByCopy(copy.bucket, LATEST);
+      assertThat(copy.graphs).contains(Set.copyOf(far.run(NAMES)));
+      far.lose();
+    }
+  }
+
+  private static boolean isRestorable(Copy copy) {
+    try (HistoryRestore restore = new HistoryRestore(copy.bucket, LATEST, Progress.SILENT)) {
+      return restore.check().version() > 0;
+    } catch (BulkException e) {
+      assertThat(e).hasMessageContaining("the bucket holds no");
+      return false;
+    }
   }
 
   /** Of several workers only one runs, so the backup may stay unfinished. */
@@ -274,14 +356,16 @@ final class SharedBucketsTest {
     Set<Long> folders = BucketLayout.clustersOf(cluster.site.objectsInUse());
     folders.add(cluster.site.id());
 
-    assertThat(cluster.site.erase()).isEqualTo(BucketResidue.NONE);
+    MemoryBlobStore copy = copyOf(cluster).bucket;
+    cluster.site.follow(copy);
+
+    assertThat(cluster.site.erase(() -> cluster.site.follow(copy))).isEqualTo(BucketResidue.NONE);
+
+    cluster.deleted.forEach(name -> assertThat(Stored.holdersOf(copy, name.toString())).isEmpty());
 
     for (BlobInfo object : bucket.list("").join()) {
       if (folders.contains(BucketLayout.clusterOf(object.name()))) {
-        String bytes =
-            new String(
-                bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join(),
-                ISO_8859_1);
+        String bytes = new String(Stored.contents(bucket, object), ISO_8859_1);
         assertThat(cluster.deleted)
             .as(object.name())
             .noneMatch(name -> bytes.contains(name.toString()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,18 +18,29 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
+import keystone.bulk.ImportRequest;
 import keystone.bulk.Progress;
 import keystone.bulk.backup.Backup;
 import keystone.bulk.backup.BucketBackup;
+import keystone.bulk.backup.FollowedCluster;
+import keystone.bulk.backup.Follower;
 import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PinnedGraph;
 import keystone.bulk.backup.PointChoice;
 import keystone.bulk.backup.Restore;
 import keystone.bulk.cluster.BucketTakeover;
+import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.bulk.crew.Share;
 import keystone.bulk.export.Exporter;
+import keystone.bulk.load.Importer;
+import keystone.bulk.mapping.ColumnOptions;
+import keystone.bulk.mapping.VertexFiles;
+import keystone.bulk.table.ReadOptions;
+import keystone.directory.client.AdminClient;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
 import keystone.model.catalog.Catalog;
@@ -50,6 +62,7 @@ import keystone.simkit.Simulation;
 import keystone.store.StoreSettings;
 import keystone.store.history.RestorePoint;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.FollowerStatus;
 import keystone.wire.directory.OwnerRecord;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
@@ -60,6 +73,9 @@ import keystone.wire.storage.ReadReply;
 
 /** One cluster of an {@link Estate}, with what its operator can do to it. */
 final class Site {
+  /** The address of every follower's bucket. */
+  static final String COPY = "far/copy";
+
   private static final NodeSettings SETTINGS =
       NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null));
   private static final int PARTITIONS = 2;
@@ -182,6 +198,75 @@ final class Site {
             .run(name, new BucketBackup.Share(0, workers), keep));
   }
 
+  /** Starts a follower, which ends once it has caught up. */
+  void follow(BlobStore target) {
+    follow(target, Progress.SILENT, Follower::catchUp);
+  }
+
+  void follow(BlobStore target, Progress progress, Consumer<Follower> life) {
+    command(session -> {
+      FollowedCluster.Sessions same =
+          new FollowedCluster.Sessions() {
+            @Override
+            public <T> T with(Function<ClusterSession, T> work) {
+              return work.apply(session);
+            }
+          };
+      try (Follower follower =
+          new Follower(
+              new FollowedCluster(same, session.loop(), session.history()),
+              Follower.requireFit(session),
+              new Follower.Buckets(() -> bucket, () -> target, COPY),
+              progress)) {
+        follower.start();
+        life.accept(follower);
+      }
+      return true;
+    });
+  }
+
+  List<FollowerStatus> followers() {
+    return command(session ->
+        session.call(_ ->
+            Fiber.await(
+                    new AdminClient(session.loop(), session.network(), cluster.directoryAddresses())
+                        .call(new AdminCommand.Status(), Duration.ofSeconds(PATIENCE_SECONDS)))
+                .followers()));
+  }
+
+  /** Replaces the scheduled checkpoints with a new one, as time does. */
+  void renewHistory() {
+    command(session -> session.call(_ -> new HistoryErasure(session.history(), _ -> {}).renew(0)));
+    until(() -> {
+      HistoryState state = history();
+      return state.checkpoints().stream().noneMatch(Checkpoint::isDropped)
+          && state.archive().swept() >= state.archive().start();
+    });
+  }
+
+  /** Imports vertices with the label Person, and no key. */
+  void importPeople(Path folder, List<String> names) {
+    withFiles(session -> {
+      Path file = Files.createTempFile(folder, "people", ".csv");
+      Files.writeString(
+          file,
+          ":ID,name\n"
+              + names.stream().map(name -> name + "," + name + "\n").collect(Collectors.joining()));
+      ImportRequest request =
+          new ImportRequest(
+              List.of(VertexFiles.parse("Person=" + file)),
+              List.of(),
+              ReadOptions.DEFAULT,
+              new ColumnOptions(Map.of(), Map.of(), null),
+              false,
+              Share.WHOLE,
+              folder,
+              1,
+              16 << 20);
+      return Importer.run(request, new ClusterImportTarget(session), bucket, Progress.SILENT);
+    });
+  }
+
   void backUp(Path folder) {
     withFiles(session -> Backup.run(session, bucket, folder, 1, now(session), Progress.SILENT));
   }
@@ -277,6 +362,35 @@ final class Site {
   }
 
   BucketResidue erase() {
+    return erase(() -> {});
+  }
+
+  /** Takes what the operator does if the erasure comes to wait for a follower. */
+  BucketResidue erase(Runnable follow) {
+    BucketResidue own = eraseOwn();
+    try {
+      finishErasure();
+    } catch (IllegalStateException _) {
+      follow.run();
+      finishErasure();
+    }
+    return own;
+  }
+
+  private void finishErasure() {
+    Consumer<String> waiting =
+        remaining -> {
+          if (remaining.contains(COPY)) {
+            throw new IllegalStateException(remaining);
+          }
+        };
+    assertThat(
+            this.<BucketResidue>command(session ->
+                session.call(_ -> new HistoryErasure(session.history(), waiting).finish())))
+        .isEqualTo(BucketResidue.NONE);
+  }
+
+  private BucketResidue eraseOwn() {
     return command(session ->
         session.call(administration -> {
           HistoryErasure history = new HistoryErasure(session.history(), _ -> {});
@@ -289,7 +403,6 @@ final class Site {
           poll.awaitRewrites(_ -> {});
           var _ = history.renew(version);
           poll.run(_ -> {});
-          history.finish();
           return poll.residue();
         }));
   }

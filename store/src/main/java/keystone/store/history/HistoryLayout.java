@@ -13,6 +13,7 @@ import keystone.wire.history.ChangeFile;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.Dating;
 import keystone.wire.history.Epoch;
+import keystone.wire.history.EpochLinks;
 
 /**
  * Names the objects of a cluster's history. A listing alone tells which are needed for a time, and
@@ -28,6 +29,8 @@ import keystone.wire.history.Epoch;
  * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
  * history/restores/CLUSTER/from-SOURCE-VERSION  its schema, during a restore's last steps
  * history/backups/CLUSTER/FIELDS      the plan of the backup whose description has those fields
+ * history/followers/CLUSTER/reserved-OWNER_EPOCH  one byte: the bucket is for its follower's copy
+ * history/followers/CLUSTER/FIELDS    the follower's plan for a checkpoint or an import
  * history/backups/removal-NONCE       the objects that a backup is about to delete
  *
  * FIELDS = OWNER_EPOCH-THROUGH-AFTER-MILLISECONDS-NONCE
@@ -36,6 +39,9 @@ import keystone.wire.history.Epoch;
 public record HistoryLayout(long clusterId, int ownerEpoch) {
   /** Where backups tell each other what they need, and what they delete (K11). */
   public static final String NOTICES = "history/backups/";
+
+  /** Where a follower says that a bucket is for its copy, and what that needs (K17). */
+  public static final String FOLLOWERS = "history/followers/";
 
   static final String CHECKPOINTS = "history/checkpoints/";
   static final String HEIRS = "history/heirs/";
@@ -84,20 +90,55 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
     return entries;
   }
 
+  /** A header's name tells all that a listing would. */
+  public static Entry header(String name) {
+    return parse(List.of(new BlobInfo(name, new EpochLinks.Link(name, 0).sizeBytes(), 0)))
+        .getFirst();
+  }
+
+  /**
+   * Picks the epochs that lead back from a version without a gap, latest first, until one reaches
+   * another version. They may end short of that.
+   */
+  public static List<Entry> chain(List<Entry> latestFirst, long after, long through) {
+    List<Entry> chain = new ArrayList<>();
+    long from = through;
+    for (Entry epoch : latestFirst) {
+      if (from > after && epoch.through() >= from && epoch.after() < from) {
+        chain.add(epoch);
+        from = epoch.after();
+      }
+    }
+    return chain;
+  }
+
   public String descriptionFolder() {
     return CHECKPOINTS + folder();
   }
 
-  String epochFolder() {
+  public String epochFolder() {
     return "history/epochs/" + folder();
   }
 
   /** The epochs' first, so that a sweep leaves no header without its files. */
   public List<String> archiveFolders() {
-    return Stream.concat(
-            Stream.of(epochFolder()),
-            IntStream.range(0, CHANGE_FOLDERS).mapToObj(this::changeFolder))
-        .toList();
+    return Stream.concat(Stream.of(epochFolder()), changeFolders().stream()).toList();
+  }
+
+  public List<String> changeFolders() {
+    return IntStream.range(0, CHANGE_FOLDERS).mapToObj(this::changeFolder).toList();
+  }
+
+  public String followerFolder() {
+    return FOLLOWERS + folder();
+  }
+
+  public String reservation() {
+    return followerFolder() + "reserved-" + ownerEpoch;
+  }
+
+  public String followersPlan(long version, long nonce) {
+    return followerFolder() + fields(version, version, 0, nonce);
   }
 
   public String description(long version, long timeMillis, long nonce) {
@@ -174,7 +215,7 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
     return restoreFolder() + "from-%016x-".formatted(source);
   }
 
-  String restoreFolder() {
+  public String restoreFolder() {
     return RESTORES + folder();
   }
 

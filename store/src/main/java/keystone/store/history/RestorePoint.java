@@ -43,11 +43,7 @@ public record RestorePoint(
     /** Takes epochs that leave no gap. They may overlap each other, and the checkpoint. */
     void add(Epoch epoch, long doubtMillis) {
       long reached = last == null ? base.version() : last.through();
-      for (ChangeFileRef file : epoch.files()) {
-        if (file.overlaps(reached, epoch.through())) {
-          files.add(file.within(reached, epoch.through()));
-        }
-      }
+      files.addAll(epoch.filesAfter(reached));
       catalog = Objects.requireNonNullElse(epoch.catalog(), catalog);
       last = epoch;
       lastDoubtMillis = doubtMillis;

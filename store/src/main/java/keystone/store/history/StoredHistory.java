@@ -354,15 +354,8 @@ public final class StoredHistory {
 
   private RestorePoint follow(
       Entry base, Description description, List<Entry> latestFirst, long through) {
-    List<Entry> chain = new ArrayList<>();
-    long from = through;
-    for (Entry epoch : latestFirst) {
-      if (from > base.through() && epoch.through() >= from && epoch.after() < from) {
-        chain.add(epoch);
-        from = epoch.after();
-      }
-    }
-    if (from > base.through()) {
+    List<Entry> chain = HistoryLayout.chain(latestFirst, base.through(), through);
+    if ((chain.isEmpty() ? through : chain.getLast().after()) > base.through()) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "the bucket lacks the archive from just before %s, so only a time before that gap can be restored, such as the checkpoint of %s"

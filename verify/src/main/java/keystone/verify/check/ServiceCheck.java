@@ -168,7 +168,7 @@ final class ServiceCheck {
       case Operation.Audit audit ->
           switch (audit.way()) {
             case AT_ONCE, HELD -> ANSWER_SECONDS + audit.seconds();
-            case EXPORTED, RESTORED, REPLAYED -> Integer.MAX_VALUE;
+            case EXPORTED, RESTORED, REPLAYED, FOLLOWED -> Integer.MAX_VALUE;
           };
       default -> ANSWER_SECONDS;
     };

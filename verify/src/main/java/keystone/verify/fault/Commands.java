@@ -42,18 +42,36 @@ public final class Commands {
     }
   }
 
+  /** A command's words, with the flags that name the cluster. */
+  List<String> aimed(String... arguments) {
+    List<String> words = new ArrayList<>(List.of(arguments));
+    words.addAll(target);
+    return words;
+  }
+
+  /** Starts a command that the caller ends. */
+  Process start(Path log, List<String> words) throws IOException {
+    return builder(words)
+        .redirectErrorStream(true)
+        .redirectOutput(Redirect.appendTo(log.toFile()))
+        .start();
+  }
+
+  private ProcessBuilder builder(List<String> words) {
+    ProcessBuilder builder = new ProcessBuilder(launcher.toString());
+    builder.command().addAll(words);
+    // A rebuild would change the programs under the running cluster.
+    builder.environment().put("KEYSTONE_NO_BUILD", "1");
+    return builder;
+  }
+
   /** Kills a command that outlasts the limit. */
   Result run(Duration limit, boolean withErrors, String... arguments)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(launcher.toString()));
-    command.addAll(List.of(arguments));
-    command.addAll(target);
     Path output = Files.createTempFile(scratch, "command", ".txt");
     try {
-      ProcessBuilder builder = new ProcessBuilder(command).redirectOutput(output.toFile());
+      ProcessBuilder builder = builder(aimed(arguments)).redirectOutput(output.toFile());
       builder.redirectErrorStream(withErrors).redirectError(Redirect.DISCARD);
-      // A rebuild would change the programs under the running cluster.
-      builder.environment().put("KEYSTONE_NO_BUILD", "1");
       Process process = builder.start();
       if (!process.waitFor(limit)) {
         process.destroyForcibly().waitFor();

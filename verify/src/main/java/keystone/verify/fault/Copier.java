@@ -16,8 +16,8 @@ import keystone.verify.record.Promise;
 import keystone.verify.record.Recorder;
 
 /**
- * Loads an export, a backup or the history of the cluster into a new one, whatever befalls the
- * first.
+ * Loads an export, a backup, the history of the cluster or a copy of that into a new one, whatever
+ * befalls the first.
  */
 public final class Copier implements Proxies.Copies {
   /** Gives the options of {@code up} for a cluster that can take a backup of the source. */
@@ -28,15 +28,23 @@ public final class Copier implements Proxies.Copies {
   private static final Pattern POINT = Pattern.compile("Found the graph of (\\S+)");
 
   private final LocalCluster source;
+  private final SecondRegion far;
   private final Shape shape;
   private final Path folder;
   private final Recorder recorder;
   private final Runnable write;
 
   /** The write makes the source's archive move on, which shows that it has all earlier ones. */
-  public Copier(LocalCluster source, Shape shape, Path folder, Recorder recorder, Runnable write) {
+  public Copier(
+      LocalCluster source,
+      SecondRegion far,
+      Shape shape,
+      Path folder,
+      Recorder recorder,
+      Runnable write) {
     this.write = write;
     this.source = source;
+    this.far = far;
     this.shape = shape;
     this.folder = folder;
     this.recorder = recorder;
@@ -55,6 +63,7 @@ public final class Copier implements Proxies.Copies {
         switch (way) {
           case EXPORTED -> source.run("export", "--to=" + files);
           case REPLAYED -> awaitArchive(Instant.now());
+          case FOLLOWED -> awaitFollower(Instant.now());
           default -> source.run("backup", "--to=" + files, "--keep=2");
         };
     recorder.note("request " + id + " is " + way + ": " + made.ok());
@@ -67,6 +76,8 @@ public final class Copier implements Proxies.Copies {
           switch (way) {
             case EXPORTED -> copy.run("import", "--from=" + files);
             case REPLAYED -> replayInto(copy);
+            case FOLLOWED ->
+                copy.run("restore", "--to-time=latest", "--source-endpoint=" + far.endpoint());
             default -> copy.run("restore", "--from=" + files);
           };
       Reply reply =
@@ -79,10 +90,30 @@ public final class Copier implements Proxies.Copies {
   }
 
   Commands.Result awaitArchive(Instant time) throws IOException, InterruptedException {
+    return awaitPoint(time, () -> source.run("restore", "--check", "--to-time=latest"));
+  }
+
+  private Commands.Result awaitFollower(Instant time) throws IOException, InterruptedException {
+    far.killFollower();
+    return awaitPoint(
+        time,
+        () -> {
+          far.revive();
+          return source.run(
+              "restore", "--check", "--to-time=latest", "--source-endpoint=" + far.endpoint());
+        });
+  }
+
+  private interface Check {
+    Commands.Result run() throws IOException, InterruptedException;
+  }
+
+  private Commands.Result awaitPoint(Instant time, Check check)
+      throws IOException, InterruptedException {
     Commands.Result found;
     do {
       write.run();
-      found = source.run("restore", "--check", "--to-time=latest");
+      found = check.run();
       Matcher point = POINT.matcher(found.output());
       if (point.find() && Instant.parse(point.group(1)).isAfter(time)) {
         return found;

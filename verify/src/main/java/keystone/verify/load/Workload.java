@@ -96,9 +96,12 @@ public final class Workload {
   }
 
   /** Copies in each way in turn until the load stops, and after that if any has yet to work. */
-  public void startCopies(Proxies.Copies copies) {
+  public void startCopies(Proxies.Copies copies, boolean withFollower) {
     spawn(() -> {
-      List<Way> ways = List.of(Way.EXPORTED, Way.REPLAYED, Way.RESTORED);
+      List<Way> ways = new ArrayList<>(List.of(Way.EXPORTED, Way.REPLAYED, Way.RESTORED));
+      if (withFollower) {
+        ways.add(Way.FOLLOWED);
+      }
       Set<Way> missing = EnumSet.copyOf(ways);
       boolean last = false;
       while (!last && !(stopped && missing.isEmpty())) {

@@ -81,7 +81,9 @@ public sealed interface Operation
       /** The same, from a backup. */
       RESTORED,
       /** The same, from the bucket's history, once that has passed the time of the request. */
-      REPLAYED
+      REPLAYED,
+      /** The same, from a follower's copy of that history. The follower is killed first. */
+      FOLLOWED
     }
   }
 

@@ -19,11 +19,12 @@ final class CopierTest {
     Commands.build(home);
     try (Recorder recorder = new Recorder(folder.resolve("record"), _ -> {});
         LocalCluster cluster = new LocalCluster(home, folder.resolve("cluster"));
+        SecondRegion far = new SecondRegion(cluster.commands(), folder.resolve("far"));
         Proxies proxies =
             new Proxies(
                 cluster.start(new ClusterOptions().forCopy()), false, 0, new Access(), recorder)) {
       proxies.setUp();
-      Copier copier = new Copier(cluster, List::of, folder, recorder, proxies::nudge);
+      Copier copier = new Copier(cluster, far, List::of, folder, recorder, proxies::nudge);
 
       // The first may be answered by the archiving of the set-up.
       for (int round = 0; round < 3; round++) {

@@ -40,7 +40,8 @@ public record ClusterStatus(
     List<Long> partitionBytes,
     List<String> stalledJobs,
     LevelSupport levels,
-    SettingsStatus settings) {
+    SettingsStatus settings,
+    List<FollowerStatus> followers) {
 
   /** A member of the directory that is slow, and why, in words for operators. */
   public record SlowMember(String address, String reason) {}
@@ -129,7 +130,8 @@ public record ClusterStatus(
         in.readList(ByteReader::readVarLong),
         in.readList(ByteReader::readString),
         LevelSupport.read(in),
-        in.has(Level.THIRD) ? SettingsStatus.read(in) : SettingsStatus.NONE);
+        in.has(Level.THIRD) ? SettingsStatus.read(in) : SettingsStatus.NONE,
+        in.has(Level.THIRD) ? in.readList(FollowerStatus::read) : List.of());
   }
 
   public void write(ByteWriter out) {
@@ -149,6 +151,7 @@ public record ClusterStatus(
     levels.write(out);
     if (out.has(Level.THIRD)) {
       settings.write(out);
+      out.writeList(followers, FollowerStatus::write);
     }
   }
 }

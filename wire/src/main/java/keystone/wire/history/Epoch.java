@@ -51,6 +51,14 @@ public record Epoch(
         in.remaining() == 0 ? CutoffLog.EMPTY : CutoffLog.read(in));
   }
 
+  /** The files that hold its commits after a version, each limited to those. */
+  public List<ChangeFileRef> filesAfter(long version) {
+    return files.stream()
+        .filter(file -> file.overlaps(version, through))
+        .map(file -> file.within(version, through))
+        .toList();
+  }
+
   public ByteBuffer encode() {
     return Framed.encode(
         FORMAT,

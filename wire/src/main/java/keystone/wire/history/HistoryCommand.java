@@ -186,6 +186,24 @@ public sealed interface HistoryCommand {
     }
   }
 
+  /** Records how far a copy of the history is (K19). It needs the third format level. */
+  record Follow(FollowerReport report) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(30);
+      report.write(out);
+    }
+  }
+
+  /** Removes that record. It needs the third format level. */
+  record Unfollow(String bucket) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(31);
+      out.writeString(bucket);
+    }
+  }
+
   static HistoryCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -209,6 +227,8 @@ public sealed interface HistoryCommand {
               in.has(Level.SECOND) ? in.readVarLong() : 0);
       case 13 -> new InheritMore(in.readList(ByteReader::readLong));
       case 20 -> new Settle(in.readOptional(ClusterSettings::read), ClusterSettings.read(in));
+      case 30 -> new Follow(FollowerReport.read(in));
+      case 31 -> new Unfollow(in.readString());
       default -> throw new FormatException("unknown history command: " + kind);
     };
   }

@@ -1,6 +1,7 @@
 package keystone.wire.history;
 
 import java.util.List;
+import java.util.Optional;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.io.ByteReader;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param decisions the unfinished ones (R5)
  * @param lost the partitions whose nodes have all come back without them (Q1)
  * @param cutoffs those that the archive lacks (D8)
+ * @param followers the copies of the history (K19). Not below format level 3
  */
 public record HistoryReply(
     long id,
@@ -35,7 +37,8 @@ public record HistoryReply(
     byte[] delta,
     Decisions decisions,
     List<Integer> lost,
-    CutoffLog cutoffs)
+    CutoffLog cutoffs,
+    List<FollowerReport> followers)
     implements Message {
   public static final int TAG = 51;
 
@@ -46,6 +49,10 @@ public record HistoryReply(
   /** Whether there is an archive, and it may lack a change from this version or before. */
   public boolean archiveLacks(long through) {
     return state.isArchiving() && state.archive().frontier() < Math.min(through, changedAt);
+  }
+
+  public Optional<FollowerReport> follower(String bucket) {
+    return followers.stream().filter(each -> each.bucket().equals(bucket)).findAny();
   }
 
   @Override
@@ -66,7 +73,8 @@ public record HistoryReply(
         in.readBytes(),
         Decisions.read(in),
         in.readList(ByteReader::readVarInt),
-        in.has(Level.SECOND) ? CutoffLog.read(in) : CutoffLog.EMPTY);
+        in.has(Level.SECOND) ? CutoffLog.read(in) : CutoffLog.EMPTY,
+        in.has(Level.THIRD) ? in.readList(FollowerReport::read) : List.of());
   }
 
   @Override
@@ -87,6 +95,9 @@ public record HistoryReply(
     out.writeList(lost, (partition, to) -> to.writeVarInt(partition));
     if (out.has(Level.SECOND)) {
       cutoffs.write(out);
+    }
+    if (out.has(Level.THIRD)) {
+      out.writeList(followers, FollowerReport::write);
     }
   }
 }

@@ -1,6 +1,7 @@
 package keystone.wire.storage;
 
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
@@ -14,12 +15,18 @@ import keystone.model.io.ByteWriter;
 public record BucketResidue(List<String> kept, List<String> unknown) {
   public static final BucketResidue NONE = new BucketResidue(List.of(), List.of());
 
-  static BucketResidue read(ByteReader in) {
+  public BucketResidue and(BucketResidue other) {
+    return new BucketResidue(
+        Stream.concat(kept.stream(), other.kept.stream()).toList(),
+        Stream.concat(unknown.stream(), other.unknown.stream()).toList());
+  }
+
+  public static BucketResidue read(ByteReader in) {
     return new BucketResidue(
         in.readList(ByteReader::readString), in.readList(ByteReader::readString));
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeList(kept, (sentence, to) -> to.writeString(sentence));
     out.writeList(unknown, (sentence, to) -> to.writeString(sentence));
   }

@@ -1,0 +1,215 @@
+package keystone.bulk.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import keystone.blob.BlobInfo;
+import keystone.blob.Urgency;
+import keystone.blob.lease.Markers;
+import keystone.bulk.BulkException;
+import keystone.bulk.Workers;
+import keystone.model.io.FormatException;
+import keystone.store.history.HistoryLayout;
+import keystone.store.history.HistoryLayout.Entry;
+import keystone.store.history.StoredHistory;
+import keystone.wire.directory.Mark;
+import keystone.wire.history.ChangeFileRef;
+import keystone.wire.history.Epoch;
+import keystone.wire.history.HistoryState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the archive's epochs to a follower's copy (K17). Each header goes after all that it needs,
+ * and after the header before it, so the copy can be restored wherever this stops. Its methods
+ * block.
+ */
+final class ArchiveCopy {
+  /** So many epochs are copied together. Further back than that, a listing finds them sooner. */
+  private static final int BATCH = 64;
+
+  private final FollowerBucket bucket;
+  private final Workers workers;
+  private long reached;
+  private @Nullable Entry lastHeader;
+
+  /** The cluster's bucket does not have what comes next. */
+  static final class Gap extends BulkException {
+    private static final long serialVersionUID = 1;
+
+    Gap(String reason) {
+      super(reason);
+    }
+  }
+
+  private record Header(Entry entry, byte[] bytes, Epoch epoch) {}
+
+  /** Finds out where the copy ends. */
+  ArchiveCopy(FollowerBucket bucket, Workers workers) {
+    this.bucket = bucket;
+    this.workers = workers;
+    lastHeader =
+        bucket.list(bucket.layout().epochFolder()).stream()
+            .max(StoredHistory.IN_ORDER)
+            .orElse(null);
+    reached = lastHeader == null ? 0 : lastHeader.through();
+  }
+
+  /** The version from which it goes on, or 0 until it has been given a checkpoint. */
+  long reached() {
+    return reached;
+  }
+
+  /** Takes the version of a scheduled checkpoint that the copy has. Any other may be dropped. */
+  void skipTo(long checkpoint) {
+    reached = checkpoint;
+    lastHeader = null;
+  }
+
+  /**
+   * Throws unless the cluster has the copy's last epoch, or may have given it up. One that was put
+   * back to a snapshot repeats its versions, but not the nonces in its names.
+   */
+  void requireSameHistory(HistoryState.Archive archive) {
+    if (lastHeader != null
+        && lastHeader.through() > archive.start()
+        && !Copies.exists(
+            bucket.source(), lastHeader.object().name(), lastHeader.object().sizeBytes())) {
+      throw new BulkException(
+          "the cluster's bucket lacks %s, which the copy has. If the cluster was put back to an earlier state, give its follower a new bucket."
+              .formatted(lastHeader.object().name()));
+    }
+  }
+
+  /**
+   * Copies the epochs through the frontier.
+   *
+   * @param progress is told each version that has been reached
+   */
+  void catchUp(HistoryState.Archive archive, LongConsumer progress) {
+    if (archive.frontier() > reached) {
+      requireSameHistory(archive);
+      for (List<Entry> batch :
+          epochsThrough(archive).stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
+        copy(batch);
+        progress.accept(reached);
+      }
+    }
+  }
+
+  /** Oldest first. */
+  private List<Entry> epochsThrough(HistoryState.Archive archive) {
+    List<Entry> walked = new ArrayList<>();
+    for (String name = archive.header(); !name.isEmpty() && walked.size() < BATCH; ) {
+      Entry entry = HistoryLayout.header(name);
+      walked.add(entry);
+      if (entry.after() <= reached) {
+        return walked.reversed();
+      }
+      name = read(entry).epoch.previous();
+    }
+    // A rebuild breaks the links, too.
+    List<Entry> latestFirst =
+        HistoryLayout.parse(Copies.await(bucket.source().list(bucket.layout().epochFolder())))
+            .stream()
+            .filter(each ->
+                each.layout().equals(bucket.layout()) && each.through() <= archive.frontier())
+            .sorted(StoredHistory.IN_ORDER.reversed())
+            .toList();
+    List<Entry> chain = HistoryLayout.chain(latestFirst, reached, archive.frontier());
+    if (chain.isEmpty() || chain.getLast().after() > reached) {
+      throw new Gap("the cluster no longer has the archive after version " + reached + ".");
+    }
+    return chain.reversed();
+  }
+
+  private void copy(List<Entry> batch) {
+    if (batch.stream().anyMatch(entry -> !entry.layout().equals(bucket.layout()))) {
+      throw Follower.handedOver();
+    }
+    Map<Entry, Header> headers = new ConcurrentHashMap<>();
+    workers.forEach("Reading", batch, entry -> headers.put(entry, read(entry)));
+    List<ChangeFileRef> files = new ArrayList<>();
+    long from = reached;
+    for (Entry entry : batch) {
+      files.addAll(requireNonNull(headers.get(entry)).epoch.filesAfter(from));
+      from = entry.through();
+    }
+    Map<String, Long> attached = new ConcurrentHashMap<>();
+    // They are small, so round trips are all that they cost.
+    workers.times(4).forEach("Copying changes", files, file -> attached.putAll(copy(file)));
+    if (!attached.isEmpty()) {
+      bucket.plan(from, Mark.NONE, attached.keySet());
+      copyImported(attached);
+    }
+    if (headers.values().stream().anyMatch(header -> header.epoch.catalog() != null)) {
+      bucket.copyRestoreMarks();
+    }
+    bucket.requireHeld(Set.of());
+    for (Entry entry : batch) {
+      bucket.put(entry.object().name(), ByteBuffer.wrap(requireNonNull(headers.get(entry)).bytes));
+      reached = entry.through();
+      lastHeader = entry;
+    }
+  }
+
+  /** Returns the sizes of the objects that its commits attach. */
+  private Map<String, Long> copy(ChangeFileRef file) {
+    byte[] bytes = fetch(file.name(), file.sizeBytes());
+    Map<String, Long> attached = orGap(() -> SoundPoints.attachedBy(file, bytes));
+    bucket.put(file.name(), ByteBuffer.wrap(bytes));
+    return attached;
+  }
+
+  private void copyImported(Map<String, Long> sizes) {
+    try (Passage passage = new Passage()) {
+      workers.forEach(
+          "Copying an import",
+          List.copyOf(sizes.entrySet()),
+          object -> {
+            String name = object.getKey();
+            if (Copies.exists(bucket.target(), name, object.getValue())) {
+              return;
+            }
+            if (!Copies.exists(bucket.source(), name, object.getValue())) {
+              throw lacking(name);
+            }
+            try {
+              passage.copy(bucket.source(), name, object.getValue(), bucket.target(), name);
+            } catch (Copies.Corrupt e) {
+              throw new Gap(String.valueOf(e.getMessage()));
+            }
+          });
+    }
+  }
+
+  private Header read(Entry entry) {
+    BlobInfo object = entry.object();
+    byte[] bytes = fetch(object.name(), Math.toIntExact(object.sizeBytes()));
+    return new Header(entry, bytes, orGap(() -> Epoch.decode(bytes, object.name())));
+  }
+
+  private byte[] fetch(String name, int sizeBytes) {
+    return Copies.await(Markers.found(bucket.source().get(name, 0, sizeBytes, Urgency.DURABILITY)))
+        .orElseThrow(() -> lacking(name));
+  }
+
+  private static <T> T orGap(Supplier<T> decoding) {
+    try {
+      return decoding.get();
+    } catch (FormatException e) {
+      throw new Gap(e.getMessage() + ".");
+    }
+  }
+
+  private static Gap lacking(String name) {
+    return new Gap("the cluster's bucket no longer has " + name + ".");
+  }
+}

@@ -1,0 +1,309 @@
+package keystone.bulk.backup;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import keystone.blob.BlobException;
+import keystone.blob.BlobStore;
+import keystone.bulk.BulkException;
+import keystone.bulk.Progress;
+import keystone.bulk.Workers;
+import keystone.bulk.backup.FollowerBucket.Refusal;
+import keystone.bulk.backup.FollowerStanding.Lane;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.model.KeystoneException;
+import keystone.model.io.FormatException;
+import keystone.model.io.Level;
+import keystone.store.history.HistoryLayout;
+import keystone.store.manifest.BucketLayout;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a copy of a cluster's history in another bucket (K17 to K19). One lane copies the archive,
+ * and another copies checkpoints and prunes, so that a large checkpoint holds no epoch up. All its
+ * state is in that bucket, so any number may run, and any may be killed. Its methods block.
+ */
+public final class Follower implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
+
+  /** After a failure, a lane pauses for this share of the time that it has been failing. */
+  private static final int PAUSES_AN_OUTAGE = 8;
+
+  private final FollowedCluster cluster;
+  private final HistoryLayout layout;
+  private final Buckets buckets;
+  private final Progress progress;
+  private final FollowerStanding standing;
+  private final ArchiveLane archive = new ArchiveLane();
+  private final CheckpointLane checkpoints = new CheckpointLane();
+  private volatile @Nullable RuntimeException end;
+
+  /**
+   * Opens the two buckets. Each lane has stores of its own, and new ones after they have failed.
+   *
+   * @param address the target's, by which operators know it
+   */
+  public record Buckets(Supplier<BlobStore> source, Supplier<BlobStore> target, String address) {}
+
+  /** Makes one that has not touched either bucket. */
+  public Follower(FollowedCluster cluster, BucketLayout own, Buckets buckets, Progress progress) {
+    this.cluster = cluster;
+    this.layout = new HistoryLayout(own.clusterId(), own.ownerEpoch());
+    this.buckets = buckets;
+    this.progress = progress;
+    standing = new FollowerStanding(cluster, buckets.address(), progress);
+  }
+
+  /** Returns the cluster's layout, and throws if it cannot have a follower. */
+  public static BucketLayout requireFit(ClusterSession session) {
+    if (!Level.THIRD.isIn(session.level())) {
+      throw new BulkException(
+          "a follower needs format level 3. Run 'keystone admin finalize' first.");
+    }
+    return session.bucketLayout();
+  }
+
+  /** Checks both buckets, and tells the cluster of the copy, which erasure then waits for. */
+  public void start() {
+    HistoryReply now = cluster.look();
+    requireHistory(now.state());
+    FollowerStanding.requireRoom(now, buckets.address());
+    archive.open(FollowerBucket::reserve);
+    archive.resume(archive.bucket()).requireSameHistory(now.state().archive());
+    standing.report(now);
+  }
+
+  /** Follows until something is wrong that no later attempt can mend, and throws that. */
+  public void run() {
+    List<Worker> lanes = List.of(archive, checkpoints);
+    new Workers(lanes.size(), Progress.SILENT)
+        .onEach(at -> {
+          try {
+            lanes.get(at).repeat();
+          } catch (RuntimeException e) {
+            end = e;
+            throw e;
+          }
+        });
+  }
+
+  /** Does what is due in both lanes, one after the other, and throws at the first failure. */
+  public void catchUp() {
+    for (Worker lane : List.of(checkpoints, archive, checkpoints)) {
+      lane.step(cluster.look());
+    }
+  }
+
+  @Override
+  public void close() {
+    archive.close();
+    checkpoints.close();
+  }
+
+  static Refusal handedOver() {
+    return new Refusal(
+        "the cluster has run take-bucket, so its history may have gone another way. Give its follower a new bucket.");
+  }
+
+  private static void requireHistory(HistoryState state) {
+    if (state.keepsNoHistory()) {
+      throw new Refusal(
+          "the cluster keeps no history to follow. Give it some with 'keystone admin settings --history'.");
+    }
+  }
+
+  private Workers workers(Progress shown) {
+    return new Workers(Copies.WORKERS, shown, this::requireNoEnd);
+  }
+
+  private void requireNoEnd() {
+    RuntimeException reason = end;
+    if (reason != null) {
+      throw reason;
+    }
+  }
+
+  /** The thread of one lane, and its stores. */
+  private abstract class Worker {
+    private final Lane lane;
+    private @Nullable FollowerBucket bucket;
+
+    Worker(Lane lane) {
+      this.lane = lane;
+    }
+
+    abstract void work(HistoryReply now);
+
+    void step(HistoryReply now) {
+      requireHistory(now.state());
+      if (now.state().listed().stream().anyMatch(each -> each.ownerEpoch() > layout.ownerEpoch())) {
+        throw handedOver();
+      }
+      standing.report(now);
+      work(now);
+      standing.troubled(lane, "");
+      standing.report(now);
+    }
+
+    void repeat() {
+      for (long soundAtNanos = System.nanoTime(); ; ) {
+        requireNoEnd();
+        HistoryReply now = null;
+        Duration pause = POLL;
+        try {
+          now = cluster.look();
+          step(now);
+          soundAtNanos = System.nanoTime();
+        } catch (Refusal e) {
+          standing.complain(lane, e, now);
+          throw e;
+        } catch (BulkException
+            | BlobException
+            | KeystoneException
+            | FormatException
+            | UncheckedIOException e) {
+          standing.complain(lane, e, now);
+          // Asking the directory again costs nothing.
+          if (now != null) {
+            pause = pauseAfter(e, System.nanoTime() - soundAtNanos);
+          }
+        }
+        LockSupport.parkNanos(pause.toNanos());
+      }
+    }
+
+    private Duration pauseAfter(RuntimeException failure, long failingNanos) {
+      if (!(failure instanceof ArchiveCopy.Gap)) {
+        close();
+      }
+      return Duration.ofNanos(
+          Math.clamp(
+              failingNanos / PAUSES_AN_OUTAGE, LEAST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos()));
+    }
+
+    FollowerBucket bucket() {
+      return bucket != null ? bucket : open(FollowerBucket::reopen);
+    }
+
+    FollowerBucket open(Consumer<FollowerBucket> check) {
+      FollowerBucket opened =
+          new FollowerBucket(layout, buckets.source.get(), buckets.target.get());
+      bucket = opened;
+      check.accept(opened);
+      if (!cluster.continues(opened.source(), opened.latestMark())) {
+        throw new Refusal(
+            "that bucket follows a copy of this cluster that has gone another way. Use a new one.");
+      }
+      return opened;
+    }
+
+    void close() {
+      if (bucket != null) {
+        bucket.source().close();
+        bucket.target().close();
+        bucket = null;
+      }
+    }
+  }
+
+  private final class ArchiveLane extends Worker {
+    private @Nullable ArchiveCopy copy;
+
+    ArchiveLane() {
+      super(Lane.ARCHIVE);
+    }
+
+    ArchiveCopy resume(FollowerBucket bucket) {
+      if (copy == null) {
+        copy = new ArchiveCopy(bucket, workers(Progress.SILENT));
+        standing.archived(copy.reached());
+      }
+      return copy;
+    }
+
+    @Override
+    void work(HistoryReply now) {
+      ArchiveCopy epochs = resume(bucket());
+      HistoryState.Archive kept = now.state().archive();
+      long base = standing.base();
+      // The archive of an idle cluster ends before its first checkpoint.
+      boolean isIdle = epochs.reached() < kept.start() && kept.frontier() <= epochs.reached();
+      if ((epochs.reached() == 0 || isIdle) && base > epochs.reached()) {
+        epochs.skipTo(base);
+      }
+      try {
+        catchUp(epochs, now);
+      } catch (ArchiveCopy.Gap gap) {
+        if (base <= epochs.reached()) {
+          throw new ArchiveCopy.Gap(
+              gap.getMessage() + " The copy will go on from a later checkpoint.");
+        }
+        progress.note(
+            "The copy has fallen behind: %s It goes on from the checkpoint at version %d, and no time in between can be restored from it."
+                .formatted(gap.getMessage(), base));
+        epochs.skipTo(base);
+        catchUp(epochs, now);
+      }
+    }
+
+    private void catchUp(ArchiveCopy epochs, HistoryReply now) {
+      standing.archived(epochs.reached());
+      if (epochs.reached() > 0) {
+        epochs.catchUp(
+            now.state().archive(),
+            reached -> {
+              standing.archived(reached);
+              standing.report(now);
+            });
+      }
+    }
+
+    @Override
+    void close() {
+      super.close();
+      copy = null;
+    }
+  }
+
+  private final class CheckpointLane extends Worker {
+    private List<Checkpoint> copied = List.of();
+    private List<Checkpoint> prunedFor = List.of();
+
+    CheckpointLane() {
+      super(Lane.CHECKPOINTS);
+    }
+
+    @Override
+    void work(HistoryReply now) {
+      HistoryState state = now.state();
+      List<Checkpoint> offered = CheckpointCopy.offered(state, layout.ownerEpoch());
+      if (offered.stream().noneMatch(Checkpoint::isScheduled)) {
+        return;
+      }
+      if (!offered.equals(copied)) {
+        new CheckpointCopy(cluster, bucket(), workers(progress), progress)
+            .run(state, standing::based);
+        copied = offered;
+      }
+      long start = state.archive().start();
+      // Until then the other lane may yet upload what ends before the start.
+      if ((standing.swept() < start || !offered.containsAll(prunedFor))
+          && standing.archived() >= start
+          && CopyPruning.isPossible(state)) {
+        standing.pruned(
+            start, new CopyPruning(bucket(), workers(progress), state, now.version()).run());
+        prunedFor = offered;
+      } else if (offered.containsAll(prunedFor)) {
+        prunedFor = offered;
+      }
+    }
+  }
+}

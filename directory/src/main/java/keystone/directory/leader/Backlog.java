@@ -1,0 +1,40 @@
+package keystone.directory.leader;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import keystone.runtime.Loop;
+
+/** Times how far one rising version is behind another. */
+final class Backlog {
+  /** Notes are this share of the lag apart, so that a long one takes few. */
+  private static final int NOTES_A_LAG = 64;
+
+  private record Note(long version, long seenAtNanos) {}
+
+  private final Loop loop;
+  private final ArrayDeque<Note> unreached = new ArrayDeque<>();
+
+  Backlog(Loop loop) {
+    this.loop = loop;
+  }
+
+  void follow(long reached, long due) {
+    while (!unreached.isEmpty() && unreached.getFirst().version <= reached) {
+      unreached.removeFirst();
+    }
+    if (due > reached
+        && (unreached.isEmpty()
+            || ageNanos(unreached.getLast()) > ageNanos(unreached.getFirst()) / NOTES_A_LAG)) {
+      unreached.add(new Note(due, loop.nowNanos()));
+    }
+  }
+
+  /** For how long the oldest version that has not been reached has been due. */
+  Duration age() {
+    return Duration.ofNanos(unreached.isEmpty() ? 0 : ageNanos(unreached.getFirst()));
+  }
+
+  private long ageNanos(Note note) {
+    return loop.nowNanos() - note.seenAtNanos;
+  }
+}

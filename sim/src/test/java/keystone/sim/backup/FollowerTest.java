@@ -1,0 +1,373 @@
+package keystone.sim.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import keystone.blob.BlobStore;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.Priority;
+import keystone.bulk.BulkException;
+import keystone.bulk.Progress;
+import keystone.bulk.backup.Follower;
+import keystone.bulk.backup.HistoryRestore;
+import keystone.bulk.backup.PointChoice;
+import keystone.store.history.RestorePoint;
+import keystone.wire.directory.FollowerStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The real follower on a simulated cluster (K17 to K19). */
+@Timeout(600)
+@Execution(ExecutionMode.CONCURRENT)
+final class FollowerTest {
+  private static final String NAMES = "MATCH (p:Person) RETURN p.name";
+  private static final PointChoice LATEST = new PointChoice(Instant.MAX, null, null);
+  private static final Duration ARCHIVING = Duration.ofSeconds(2);
+
+  private final Estate estate = new Estate();
+  private final Site site = new Site(estate, 1, newBucket());
+  private final MemoryBlobStore copy = newBucket();
+  private final List<String> notes = new CopyOnWriteArrayList<>();
+  private int restores;
+  private final Progress progress =
+      new Progress() {
+        @Override
+        public void update(String step, double fractionDone) {}
+
+        @Override
+        public void note(String line) {
+          notes.add(line);
+        }
+      };
+
+  @Test
+  void theCopyAloneGivesItsLatestTimeAnEarlierOneAndANamedCheckpoint(@TempDir Path folder) {
+    write("ann");
+    site.follow(copy);
+    RestorePoint early = check(LATEST);
+    site.run("CREATE INDEX FOR (p:Person) ON (p.name)");
+    write("bob");
+    site.run("CALL keystone.checkpoint('two')");
+    site.importPeople(folder, List.of("cy"));
+    write("di");
+    site.follow(copy);
+    site.lose();
+
+    Site latest = restored(LATEST);
+    assertThat(latest.run(NAMES)).containsExactlyInAnyOrder("ann", "bob", "cy", "di");
+    assertThat(latest.run("MATCH (p:Person {name: 'cy'}) RETURN p.name")).containsExactly("cy");
+    assertThat(
+            restored(new PointChoice(Instant.ofEpochMilli(early.timeMillis()), null, null))
+                .run(NAMES))
+        .containsExactly("ann");
+    assertThat(restored(new PointChoice(Instant.MAX, "two", null)).run(NAMES))
+        .containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  @Test
+  void aKillAfterAnyChangeOfTheBucketLeavesACopyThatCanBeRestored(@TempDir Path folder) {
+    write("ann");
+    site.renewHistory();
+    followInSingleSteps(0);
+    write("bob");
+    site.importPeople(folder, List.of("cy"));
+    site.run("CALL keystone.checkpoint('named')");
+    write("di");
+    followInSingleSteps(check(LATEST).version());
+    site.run("CALL keystone.dropCheckpoint('named')");
+    site.run("MATCH (p:Person {name: 'bob'}) DELETE p");
+    estate.runFor(ARCHIVING);
+    site.erase(() -> followInSingleSteps(check(LATEST).version()));
+
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrder("ann", "cy", "di");
+  }
+
+  /** Each run is killed once it has added or removed one object. */
+  private void followInSingleSteps(long restorable) {
+    for (long least = restorable; ; ) {
+      try {
+        site.follow(Interruptions.fatalAfterChanges(copy, 1));
+        return;
+      } catch (IllegalStateException e) {
+        assertThat(e).hasMessage("killed");
+      }
+      if (least > 0 || !copy.list("history/checkpoints/").join().isEmpty()) {
+        long version = check(LATEST).version();
+        assertThat(version).isGreaterThanOrEqualTo(least);
+        least = version;
+      }
+    }
+  }
+
+  @Test
+  void oneThatHasFallenBehindSaysSoAndStartsFromANewCheckpoint() {
+    write("ann");
+    site.follow(copy);
+    write("bob");
+    site.renewHistory();
+    write("cy");
+
+    site.follow(copy, progress, Follower::catchUp);
+
+    assertThat(notes).anyMatch(line -> line.contains("has fallen behind"));
+    assertThat(copy.list("history/checkpoints/").join()).hasSize(1);
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrder("ann", "bob", "cy");
+  }
+
+  @Test
+  void aLongAbsenceAndARebuildLeaveNoGap() {
+    write("first");
+    site.follow(copy);
+    List<Object> names = new ArrayList<>(List.of("first"));
+    for (int epoch = 0; epoch < 70; epoch++) {
+      names.add("p" + epoch);
+      site.run("CREATE (:Person {name: 'p" + epoch + "'})");
+      estate.runFor(Duration.ofMillis(1100));
+    }
+    estate.runFor(ARCHIVING);
+    Instant beforeLoss = Instant.ofEpochMilli(check(site.bucket, LATEST).timeMillis());
+    site.loseDisks();
+    site.rebuild();
+    write("last");
+
+    site.follow(copy, progress, Follower::catchUp);
+
+    assertThat(notes).noneMatch(line -> line.contains("has fallen behind"));
+    assertThat(restored(new PointChoice(beforeLoss, null, null)).run(NAMES))
+        .containsExactlyInAnyOrderElementsOf(names);
+    assertThat(restored(LATEST).run(NAMES)).hasSize(names.size() + 1).contains("last");
+  }
+
+  @Test
+  void damageIsNotCopiedAndALaterCheckpointGetsPastIt() {
+    write("ann");
+    site.follow(copy);
+    write("bob");
+    site.bucket.list("").join().stream()
+        .filter(file -> file.name().contains("/changes/") && !copy.names().contains(file.name()))
+        .forEach(file -> {
+          byte[] bytes = Stored.contents(site.bucket, file);
+          bytes[bytes.length - 1] ^= 1;
+          site.bucket.put(file.name(), ByteBuffer.wrap(bytes), Priority.DURABILITY).join();
+        });
+
+    assertThatThrownBy(() -> site.follow(copy)).hasMessageContaining("damaged");
+    assertThat(restored(LATEST).run(NAMES)).containsExactly("ann");
+
+    site.renewHistory();
+    site.follow(copy);
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  @Test
+  void theLagGrowsWithoutAFollowerAndErasureWaitsForIt() {
+    write("ann");
+    write("<secret>");
+    site.follow(copy);
+    assertThat(status().lagMillis()).isZero();
+    site.run("MATCH (p:Person {name: '<secret>'}) DELETE p");
+    estate.runFor(Duration.ofSeconds(10));
+    assertThat(status().lagMillis()).isBetween(10_000L, 20_000L);
+
+    site.erase(() -> {
+      assertThat(Stored.holdersOf(copy, "<secret>")).isNotEmpty();
+      assertThat(status().unprunedMillis()).isPositive();
+      site.follow(copy);
+    });
+
+    assertThat(Stored.holdersOf(copy, "<secret>")).isEmpty();
+    assertThat(status()).isEqualTo(new FollowerStatus(Site.COPY, true, 0, 0, ""));
+    assertThat(restored(LATEST).run(NAMES)).containsExactly("ann");
+  }
+
+  /** The first has chosen what to delete when the second copies and relies on more. */
+  @Test
+  void aFollowerThatIsHeldUpWhilePruningDeletesNothingThatAnotherNeeds(@TempDir Path folder) {
+    write("ann");
+    site.follow(copy);
+    site.renewHistory();
+    site.importPeople(folder, List.of("bob"));
+    estate.runFor(ARCHIVING);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    BlobStore slow =
+        Interruptions.beforeDeletes(
+            copy,
+            () -> {
+              if (isFirst.getAndSet(false)) {
+                estate.meanwhile(() -> {
+                  write("cy");
+                  site.follow(copy);
+                  assertThat(restored(LATEST).run(NAMES)).hasSize(3);
+                  site.renewHistory();
+                  write("di");
+                  site.follow(copy);
+                });
+              }
+            });
+
+    site.follow(slow);
+
+    assertThat(isFirst).isFalse();
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrder("ann", "bob", "cy", "di");
+  }
+
+  @Test
+  void aRestoreIntoTheFollowedClusterCountsOnlyOnceItHasEnded() {
+    write("ann");
+    Site next = new Site(estate, 2, newBucket());
+    next.follow(copy);
+    BlobStore fatal = Interruptions.fatalAt(next.bucket, "history/restores/.*/[1-9][0-9]*");
+    assertThatThrownBy(() -> next.restoreByCopy(site.bucket, fatal, LATEST)).hasMessage("killed");
+    estate.runFor(ARCHIVING);
+    next.follow(copy);
+    assertThatThrownBy(() -> check(LATEST)).hasMessageContaining("unfinished");
+
+    next.restoreByCopy(site.bucket, LATEST);
+    estate.runFor(ARCHIVING);
+    next.follow(copy);
+
+    assertThat(restored(LATEST).run(NAMES)).containsExactly("ann");
+  }
+
+  @Test
+  void aRestoreInPlaceOrADeletionOfTheCopyEndsItsFollower() {
+    write("ann");
+    MemoryBlobStore deleted = newBucket();
+    assertThatThrownBy(() ->
+            followAround(
+                deleted, () -> deleted.names().forEach(name -> deleted.delete(name).join())))
+        .hasMessageContaining("has been deleted");
+    List<Site> heirs = new ArrayList<>();
+    assertThatThrownBy(() ->
+            followAround(
+                copy,
+                () -> {
+                  heirs.add(new Site(estate, 2, copy));
+                  heirs.getFirst().restoreInPlace(copy, LATEST);
+                  site.renewHistory();
+                }))
+        .hasMessageContaining("has taken the copy over");
+
+    assertThat(heirs.getFirst().run(NAMES)).containsExactlyInAnyOrder("ann", "later");
+    assertThat(heirs.getFirst().missingObjects()).isEmpty();
+  }
+
+  private void followAround(BlobStore target, Runnable event) {
+    site.follow(
+        target,
+        progress,
+        follower -> {
+          follower.catchUp();
+          estate.meanwhile(() -> {
+            event.run();
+            write("later");
+          });
+          follower.catchUp();
+        });
+  }
+
+  @Test
+  void aBucketWithAnythingElseIsRefusedAndLeftAsItWas() {
+    write("ann");
+    Site other = new Site(estate, 2, newBucket());
+    MemoryBlobStore ofBackups = newBucket();
+    site.backUp(ofBackups, "monday", 1, 1);
+    MemoryBlobStore ofOther = newBucket();
+    other.follow(ofOther);
+
+    assertThatThrownBy(() -> site.follow(site.bucket)).hasMessageContaining("the cluster's own");
+    assertThatThrownBy(() -> site.follow(other.bucket)).hasMessageContaining("bucket of its own");
+    requireRefusal(ofBackups, () -> site.follow(ofBackups), "this cluster's backups");
+    requireRefusal(ofOther, () -> site.follow(ofOther), "%016x".formatted(other.id()));
+    requireRefusal(ofOther, () -> site.backUp(ofOther, "tuesday", 1, 1), "follower's copy");
+    assertThat(site.followers()).isEmpty();
+
+    other.takeBucket();
+    requireRefusal(ofOther, () -> other.follow(ofOther), "take-bucket");
+  }
+
+  /** Each has found the bucket empty before the other writes. */
+  @Test
+  void aBackupThatBeginsWithAFollowerStopsOneOfThem() {
+    write("ann");
+    BlobStore ofFollower =
+        Interruptions.before(
+            copy,
+            "history/followers/.*",
+            () -> estate.meanwhile(() -> site.backUp(copy, "monday", 1, 1)));
+    assertThatThrownBy(() -> site.follow(ofFollower)).hasMessageContaining("backups");
+    assertThat(copy.list("history/followers/").join()).isEmpty();
+
+    MemoryBlobStore second = newBucket();
+    BlobStore ofBackup =
+        Interruptions.before(
+            second, "history/backups/.*", () -> estate.meanwhile(() -> site.follow(second)));
+    assertThatThrownBy(() -> site.backUp(ofBackup, "tuesday", 1, 1))
+        .hasMessageContaining("follower's copy");
+  }
+
+  /** Two simulations with one seed are one cluster, until they are told different things. */
+  @Test
+  void aTwinThatHasGoneAnotherWayIsRefused() {
+    Site twin = new Site(new Estate(), 1, newBucket());
+    assertThat(twin.id()).isEqualTo(site.id());
+    write("ann");
+    site.follow(copy);
+    twin.run("CREATE (:Person {name: 'bob'})");
+
+    requireRefusal(copy, () -> twin.follow(copy), "new");
+  }
+
+  @Test
+  void aClusterAtAnEarlierLevelIsRefused() {
+    Site old = Site.ofLastRelease(estate, 2, newBucket());
+
+    requireRefusal(copy, () -> old.follow(copy), "admin finalize");
+  }
+
+  private static void requireRefusal(MemoryBlobStore bucket, Runnable command, String reason) {
+    List<String> before = bucket.names();
+    assertThatThrownBy(command::run).isInstanceOf(BulkException.class).hasMessageContaining(reason);
+    assertThat(bucket.names()).isEqualTo(before);
+  }
+
+  private void write(String name) {
+    site.run("CREATE (:Person {name: '" + name + "'})");
+    estate.runFor(ARCHIVING);
+  }
+
+  private FollowerStatus status() {
+    return site.followers().getFirst();
+  }
+
+  private RestorePoint check(PointChoice choice) {
+    return check(copy, choice);
+  }
+
+  private static RestorePoint check(BlobStore bucket, PointChoice choice) {
+    try (HistoryRestore restore = new HistoryRestore(bucket, choice, Progress.SILENT)) {
+      return restore.check();
+    }
+  }
+
+  private Site restored(PointChoice choice) {
+    Site next = new Site(estate, 100 + restores++, newBucket());
+    next.restoreByCopy(copy, choice);
+    return next;
+  }
+
+  private static MemoryBlobStore newBucket() {
+    return new MemoryBlobStore(Runnable::run);
+  }
+}
