@@ -177,7 +177,7 @@ final class EndpointList implements AutoCloseable {
   }
 
   /** Records the list, unless what release 0.3.0 has left in the bucket speaks against it. */
-  private void establish(BucketContents contents, Predicate<String> isOfBackups) {
+  void establish(BucketContents contents, Predicate<String> isOfBackups) {
     List<String> objects = contents.names().stream().filter(isOfBackups).toList();
     if (!objects.isEmpty()) {
       requireInPlace(objects);

@@ -3,6 +3,8 @@ package keystone.sim.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,12 +112,18 @@ final class FollowerTest {
     }
   }
 
-  @Test
-  void oneThatHasFallenBehindSaysSoAndStartsFromANewCheckpoint() {
+  /** After a rebuild no header names the one before, so the gap shows only in a listing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHasFallenBehindSaysSoAndStartsFromANewCheckpoint(boolean isRebuilt) {
     write("ann");
     site.follow(copy);
     write("bob");
     site.renewHistory();
+    if (isRebuilt) {
+      site.loseDisks();
+      site.rebuild();
+    }
     write("cy");
 
     site.follow(copy, progress, Follower::catchUp);
@@ -261,6 +269,31 @@ final class FollowerTest {
 
     assertThat(heirs.getFirst().run(NAMES)).containsExactlyInAnyOrder("ann", "later");
     assertThat(heirs.getFirst().missingObjects()).isEmpty();
+  }
+
+  @Test
+  void aRestoreInPlaceThatOvertakesAPruningKeepsItsObjects() {
+    write("ann");
+    write("bob");
+    site.run("CALL keystone.checkpoint('both')");
+    site.follow(copy);
+    site.run("CALL keystone.dropCheckpoint('both')");
+    site.run("MATCH (p:Person {name: 'bob'}) DELETE p");
+    List<Site> heirs = new ArrayList<>();
+    Runnable restore =
+        () -> {
+          if (heirs.isEmpty()) {
+            heirs.add(new Site(estate, 2, copy));
+            heirs.getFirst().restoreInPlace(copy, new PointChoice(Instant.MAX, "both", null));
+          }
+        };
+    BlobStore slow = Interruptions.beforeDeletes(copy, () -> estate.meanwhile(restore));
+
+    assertThatThrownBy(() -> site.erase(() -> site.follow(slow)))
+        .hasMessageContaining("has taken the copy over");
+
+    assertThat(heirs.getFirst().missingObjects()).isEmpty();
+    assertThat(heirs.getFirst().run(NAMES)).containsExactlyInAnyOrder("ann", "bob");
   }
 
   private void followAround(BlobStore target, Runnable event) {

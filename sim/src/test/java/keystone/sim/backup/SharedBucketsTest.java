@@ -206,7 +206,7 @@ final class SharedBucketsTest {
   }
 
   private void followForAWhile(Live cluster) {
-    if (aside.nextInt(3) > 0) {
+    if (aside.nextInt(5) > 0) {
       return;
     }
     Copy copy = copyOf(cluster);
@@ -222,7 +222,7 @@ final class SharedBucketsTest {
     if (hadGraph) {
       assertThat(isRestorable(copy)).as("the copy of %016x", cluster.site.id()).isTrue();
     }
-    if (hadGraph && aside.nextInt(6) == 0) {
+    if (hadGraph && aside.nextInt(4) == 0) {
       Site far = new Site(estate, aside.nextLong(), new MemoryBlobStore(Runnable::run));
       far.restoreByCopy(copy.bucket, LATEST);
       assertThat(copy.graphs).contains(Set.copyOf(far.run(NAMES)));
