@@ -357,9 +357,15 @@ final class FollowerTest {
     assertThat(twin.id()).isEqualTo(site.id());
     write("ann");
     site.follow(copy);
-    twin.run("CREATE (:Person {name: 'bob'})");
+    requireRefusal(copy, () -> twin.follow(copy), "gone another way");
 
-    requireRefusal(copy, () -> twin.follow(copy), "new");
+    // Now the mark of the copy's checkpoint is no evidence against it.
+    write("bob");
+    site.follow(copy);
+    for (long version = check(LATEST).version(); version > 0; version--) {
+      twin.run("CREATE (:Person {name: 'cy'})");
+    }
+    requireRefusal(copy, () -> twin.follow(copy), "put back");
   }
 
   @Test
