@@ -37,7 +37,7 @@ final class ArchiveLagTest {
     lag.followCopies(List.of(reportOf(10)), 8, 10);
     simulation.runFor(Duration.ofMinutes(2));
     assertThat(lag.followers().getFirst().describe())
-        .contains("has every write", "due for pruning for 2 minutes");
+        .contains("has every write", "due for pruning for 2 min");
 
     lag.followCopies(List.of(), 8, 10);
     assertThat(lag.followers()).isEmpty();

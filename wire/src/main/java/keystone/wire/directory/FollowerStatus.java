@@ -24,7 +24,7 @@ public record FollowerStatus(
     return "The copy in %s %s."
             .formatted(bucket, restorable ? lag : "cannot be restored before it has a checkpoint")
         + (restorable && unprunedMinutes > 0
-            ? " It has been due for pruning for " + unprunedMinutes + " minutes."
+            ? " It has been due for pruning for " + unprunedMinutes + " min."
             : "")
         + (trouble.isEmpty() ? "" : " Its follower says: " + trouble);
   }
