@@ -16,7 +16,7 @@ the reading of descriptions, and the restore's choice of a chain of epochs. None
 | Who copies | A process of its own | Nodes that write to both buckets would tie flushes and the archive to a far store. The store's own replication keeps no order, so a header could arrive before its files, and erasure could not tell when deletes had arrived |
 | What it holds in the cluster | One logged report | A pin would keep it from ever falling behind, but a dead follower would then hold erasure and the bucket's size hostage. A lasting session would get the whole image, and tick five times a second |
 | How it finds new epochs | The directory's frontier, and each header's link to the one before | A day has 86,400 headers, whose names do not sort by version, so a listing takes 87 requests. It lists only when it is over 64 epochs behind, or after a rebuild |
-| How it finds imports | It decodes each file of changes, which also checks it | Naming them in the header needs a new format of header and of `ShardOrder`'s reply, and spills would need it too. It is the first thing to try if the follower's CPU matters |
+| How it finds imports | It decodes each file of changes, which also checks it | Naming them in the header needs a new format of header and of `ShardOrder`'s reply, and spills would need it too. |
 | Two followers | No lock: only what can never be needed again is deleted | A lease in the directory does not stop a paused process's delete. The removals of K11 hold everyone up for an hour after a kill |
 | What may be deleted | What no plan after the archive's start names, and no checkpoint up to it | "What no description names" is wrong for a named checkpoint: one of its objects may be in no other checkpoint yet, and be in the next. "What the source has deleted" would copy a disaster |
 | Sharing a bucket with backups | Refused, by both | A backup's pruning would take imports for garbage, since only files of changes name them. And erasure must reach the copy, but never backups |
@@ -32,7 +32,25 @@ One broken variant survived at first. The twin cluster of the test was refused f
 
 ## Measurements
 
-MEASUREMENTS
+Three runs of `churn` at size 1, with 4 nodes on 7 cores, on a 32-core machine whose load from other work was 40 to 60. The second bucket was the local service
+with `--latency 80ms,80ms`, and shared two cores with the follower. The lag is the metric, read twice a second for 52 s, in whose second half a named checkpoint made the follower
+copy about 700 objects. The follower was then killed, and the copy restored into a new cluster. A separate client had noted when each of its writes was acknowledged.
+
+| Traversals a second | Lag, usually | At worst | The oldest write lost | The follower's CPU, as a share of the servers' | While it also copied the checkpoint |
+|---|---|---|---|---|---|
+| 14,000 asked, 10,900 served | 1.2 to 2.6 s | 7.9 s | 1.5 s before the kill | 0.09 cores, 2.0% | 5.0% |
+| 10,000 | 0.9 to 2.4 s | 2.4 s | 2.1 s | 0.12 cores, 2.4% | 5.3% |
+| 10,000, with a profiler | 1.1 to 2.3 s | 2.3 s | 1.4 s | 0.13 cores, 2.4% | 5.3% |
+
+- An epoch is a second long, and its header reached the copy about a second after it ended.
+- The 7.9 s were the archive's own. With the cluster overloaded, and nodes benched for slow disks, one epoch began 6.2 s after the one before. Its
+  predecessor's header was in the first bucket by then, but reached the copy only 6 s later, so it seems to have waited to be logged.
+- The checkpoint took about 4 s of CPU, which by default is spent once in six hours.
+- The follower was a minute old. Of its samples, 43% were the compiler's, and 3% were the decoding of changes, which had been expected to be the cost.
+- None of the runs held the benchmark's p99 on that machine. CONTROL
+
+By hand, on real processes with `--history 1m`: the second bucket was killed for 40 s, the whole directory for 12 s, and the follower was paused for 100 s, until it had
+fallen behind. It recovered from each by itself, and `status` showed each. `admin erase` then took a deleted text out of the copy.
 
 ## Not done
 

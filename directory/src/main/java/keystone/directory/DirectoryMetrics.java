@@ -94,18 +94,15 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
   }
 
   private static void addFollowers(Readings out, List<FollowerStatus> followers) {
-    for (FollowerStatus copy : followers) {
-      out.gauges(
-              "follower_lag_seconds",
-              "The age of the oldest write that the copy in a second bucket lacks.",
-              "bucket")
-          .add(copy.bucket(), copy.lagMillis() / 1e3);
-      out.gauges(
-              "follower_unpruned_seconds",
-              "For how long that copy has held history that the cluster has given up.",
-              "bucket")
-          .add(copy.bucket(), copy.unprunedMillis() / 1e3);
-    }
+    out.gauge("follower_copies", "Copies of the history in other buckets.", followers.size())
+        .gauge(
+            "follower_lag_seconds",
+            "The age of the oldest write that one of those copies lacks.",
+            followers.stream().mapToLong(FollowerStatus::lagMillis).max().orElse(0) / 1e3)
+        .gauge(
+            "follower_unpruned_seconds",
+            "For how long one of them has held history that the cluster has given up.",
+            followers.stream().mapToLong(FollowerStatus::unprunedMillis).max().orElse(0) / 1e3);
   }
 
   private static void addLevels(Readings out, LevelSupport levels) {
