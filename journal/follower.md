@@ -47,7 +47,8 @@ copy about 700 objects. The follower was then killed, and the copy restored into
   predecessor's header was in the first bucket by then, but reached the copy only 6 s later, so it seems to have waited to be logged.
 - The checkpoint took about 4 s of CPU, which by default is spent once in six hours.
 - The follower was a minute old. Of its samples, 43% were the compiler's, and 3% were the decoding of changes, which had been expected to be the cost.
-- None of the runs held the benchmark's p99 on that machine. CONTROL
+- None of the runs held the benchmark's p99 on that machine. No run without a follower was made beside them, so its effect on the servers' own CPU and latency is not
+  measured. It asks the directory for the history's state ten times a second, and logs about one entry a second.
 
 By hand, on real processes with `--history 1m`: the second bucket was killed for 40 s, the whole directory for 12 s, and the follower was paused for 100 s, until it had
 fallen behind. It recovered from each by itself, and `status` showed each. `admin erase` then took a deleted text out of the copy.

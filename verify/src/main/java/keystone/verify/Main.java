@@ -258,6 +258,9 @@ public final class Main implements Callable<Integer> {
             if (copies) {
               // The release that is upgraded may have no follower.
               boolean withFollower = later == null;
+              if (withFollower) {
+                far.revive();
+              }
               workload.startCopies(
                   new Copier(cluster, far, shape::forCopy, copied, recorder, proxies::nudge),
                   withFollower);

@@ -32,7 +32,7 @@ public final class SecondRegion implements Closeable {
   }
 
   /** Starts what is not running. A follower ends if a fault meets it as it starts. */
-  synchronized void revive() throws IOException {
+  public synchronized void revive() throws IOException {
     Files.createDirectories(folder);
     if (processes.isEmpty()) {
       processes.add(
