@@ -416,3 +416,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A server was gone after an old cluster was finalized](040-a-server-was-gone-after-finalize.md)
 - [Rushes made the simulator's closing read outgrow its limit](040-rushes-outgrew-the-closing-read.md)
 - [A check of the calls that Neo4j's libraries make](040-library-calls-checked.md)
+- [The follower, checked](follower-checked.md)

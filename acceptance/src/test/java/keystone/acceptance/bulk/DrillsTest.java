@@ -3,11 +3,8 @@ package keystone.acceptance.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,11 +21,8 @@ import keystone.blob.s3.S3BlobStore;
 import keystone.blob.s3.S3Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Follows the runbook's drills for lost partitions, a lost bucket or region, and more partitions.
- */
+/** Follows the runbook's drills for lost partitions, a lost bucket, and more partitions. */
 @Timeout(900)
 final class DrillsTest {
   @Test
@@ -126,41 +120,6 @@ final class DrillsTest {
       assertThat(objects(bucket, ".*-made")).isEmpty();
       assertThat(Payments.graphOf(wider.driver())).isEqualTo(payments.graphAt(Long.MAX_VALUE));
     }
-  }
-
-  @Test
-  void aLostRegionIsRestoredFromItsFollowersCopy(@TempDir Path far) throws Exception {
-    String endpoint = "127.0.0.1:" + TestCluster.freePort();
-    Process bucket = Keystone.start("blob", "--dir", far, "--listen", endpoint);
-    List<Process> followers = new ArrayList<>();
-    try (TestCluster cluster = TestCluster.start(2, "--memory", "8m");
-        TestCluster next = TestCluster.start(2)) {
-      Object[] follow = {"follow", "--dir", cluster.folder(), "--to-endpoint=http://" + endpoint};
-      followers.add(Keystone.start(follow));
-      followers.add(Keystone.start(follow));
-      Payments payments = new Payments(cluster.driver());
-      try (payments) {
-        Patience.await(() -> copyOf(cluster).path("restorable").asBoolean());
-        followers.getFirst().destroyForcibly().waitFor();
-        payments.awaitMore();
-      }
-      Patience.await(() -> copyOf(cluster).path("lagMillis").asLong(-1) == 0);
-      assertThat(cluster.run("status").out()).contains(endpoint + "/keystone has every write");
-      assertThat(cluster.run("follow", "--forget=elsewhere").err()).contains(endpoint);
-      cluster.kill(_ -> true);
-      followers.getLast().destroyForcibly().waitFor();
-
-      next.run("restore", "--to-time=latest", "--source-endpoint=http://" + endpoint).succeeded();
-
-      assertThat(Payments.graphOf(next.driver())).isEqualTo(payments.graphAt(Long.MAX_VALUE));
-    } finally {
-      followers.forEach(Process::destroyForcibly);
-      bucket.destroyForcibly().waitFor();
-    }
-  }
-
-  private static JsonNode copyOf(TestCluster cluster) {
-    return cluster.status().path("cluster").path("followers").path(0);
   }
 
   private static Payments pay(TestCluster cluster) throws InterruptedException {

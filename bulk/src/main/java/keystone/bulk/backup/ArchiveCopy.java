@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -51,15 +54,27 @@ final class ArchiveCopy {
 
   private record Header(Entry entry, byte[] bytes, Epoch epoch) {}
 
-  /** Finds out where the copy ends. */
+  /** Finds out where the copy ends. Headers that no checkpoint leads to count for nothing. */
   ArchiveCopy(FollowerBucket bucket, Workers workers) {
     this.bucket = bucket;
     this.workers = workers;
-    lastHeader =
+    List<Entry> latestFirst =
         bucket.list(bucket.layout().epochFolder()).stream()
-            .max(StoredHistory.IN_ORDER)
-            .orElse(null);
-    reached = lastHeader == null ? 0 : lastHeader.through();
+            .sorted(StoredHistory.IN_ORDER.reversed())
+            .toList();
+    if (!latestFirst.isEmpty()) {
+      lastHeader = latestFirst.getFirst();
+      long end = lastHeader.through();
+      long unbrokenFrom =
+          HistoryLayout.chain(latestFirst, 0, end).stream()
+              .mapToLong(Entry::after)
+              .min()
+              .orElse(end);
+      if (bucket.list(bucket.layout().descriptionFolder()).stream()
+          .anyMatch(checkpoint -> checkpoint.through() >= unbrokenFrom)) {
+        reached = end;
+      }
+    }
   }
 
   /** The version from which it goes on, or 0 until it has been given a checkpoint. */
@@ -136,19 +151,30 @@ final class ArchiveCopy {
     }
     Map<Entry, Header> headers = new ConcurrentHashMap<>();
     workers.forEach("Reading", batch, entry -> headers.put(entry, read(entry)));
-    List<ChangeFileRef> files = new ArrayList<>();
+    Map<ChangeFileRef, Long> ends = new LinkedHashMap<>();
     long from = reached;
     for (Entry entry : batch) {
-      files.addAll(requireNonNull(headers.get(entry)).epoch.filesAfter(from));
+      for (ChangeFileRef file : requireNonNull(headers.get(entry)).epoch.filesAfter(from)) {
+        ends.put(file, entry.through());
+      }
       from = entry.through();
     }
-    Map<String, Long> attached = new ConcurrentHashMap<>();
+    Map<ChangeFileRef, Map<String, Long>> attached = new ConcurrentHashMap<>();
     // They are small, so round trips are all that they cost.
-    workers.times(4).forEach("Copying changes", files, file -> attached.putAll(copy(file)));
-    if (!attached.isEmpty()) {
-      bucket.plan(from, Mark.NONE, attached.keySet());
-      copyImported(attached);
-    }
+    workers
+        .times(4)
+        .forEach(
+            "Copying changes", List.copyOf(ends.keySet()), file -> attached.put(file, copy(file)));
+    // A plan keeps its objects until the archive starts after it, so each epoch has its own.
+    Map<Long, Map<String, Long>> byEnd = new TreeMap<>();
+    attached.forEach(
+        (file, sizes) -> byEnd.computeIfAbsent(ends.get(file), _ -> new HashMap<>()).putAll(sizes));
+    byEnd.forEach((end, sizes) -> {
+      if (!sizes.isEmpty()) {
+        bucket.plan(end, Mark.NONE, sizes.keySet());
+        copyImported(sizes);
+      }
+    });
     if (headers.values().stream().anyMatch(header -> header.epoch.catalog() != null)) {
       bucket.copyRestoreMarks();
     }

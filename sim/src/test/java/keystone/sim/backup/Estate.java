@@ -27,6 +27,7 @@ final class Estate {
   private final Thread owner = Thread.currentThread();
   private final Queue<Runnable> fromCommands = new ConcurrentLinkedQueue<>();
   private final List<Simulation> simulations = new ArrayList<>();
+  private final List<Runnable> watchers = new ArrayList<>();
   private Duration now = Duration.ZERO;
 
   Simulation newSimulation(long seed) {
@@ -40,12 +41,18 @@ final class Estate {
     simulations.remove(simulation);
   }
 
+  /** Runs something whenever time has passed. */
+  void watch(Runnable watcher) {
+    watchers.add(watcher);
+  }
+
   void runFor(Duration duration) {
     for (Duration end = now.plus(duration); now.compareTo(end) < 0; now = now.plus(SLICE)) {
       while (!fromCommands.isEmpty()) {
         fromCommands.remove().run();
       }
       simulations.forEach(simulation -> simulation.runFor(SLICE));
+      watchers.forEach(Runnable::run);
     }
   }
 

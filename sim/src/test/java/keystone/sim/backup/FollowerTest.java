@@ -8,9 +8,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
@@ -197,6 +200,60 @@ final class FollowerTest {
     assertThat(Stored.holdersOf(copy, "<secret>")).isEmpty();
     assertThat(status()).isEqualTo(new FollowerStatus(Site.COPY, true, 0, 0, ""));
     assertThat(restored(LATEST).run(NAMES)).containsExactly("ann");
+  }
+
+  /** It reads the import and a write after the erasure in one go, just ahead of the sweep. */
+  @Test
+  void anImportThatIsCopiedLateDoesNotOutliveItsErasure(@TempDir Path folder) {
+    write("ann");
+    site.follow(copy);
+    site.importPeople(folder, List.of("<secret>"));
+    site.run("MATCH (p:Person {name: '<secret>'}) DELETE p");
+    estate.runFor(ARCHIVING);
+    MemoryBlobStore unswept = newBucket();
+    Set<BlobInfo> seen = new HashSet<>();
+    estate.watch(() -> {
+      for (BlobInfo object : site.bucket.list("").join()) {
+        if (seen.add(object)) {
+          ByteBuffer content = ByteBuffer.wrap(Stored.contents(site.bucket, object));
+          unswept.put(object.name(), content, Priority.DURABILITY).join();
+        }
+      }
+    });
+    BlobStore source = Interruptions.readingFrom(site.bucket, unswept);
+
+    site.erase(() -> {
+      write("bob");
+      site.follow(source, copy, progress, Follower::catchUp);
+    });
+
+    assertThat(notes).noneMatch(line -> line.contains("has fallen behind"));
+    assertThat(Stored.holdersOf(copy, "<secret>")).isEmpty();
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrder("ann", "bob");
+  }
+
+  @Test
+  void aCopyWhoseHeadersLeadFromNoCheckpointIsMendedAtTheNextStart() {
+    write("ann");
+    site.follow(copy);
+    List<String> earlier = copy.names();
+    write("bob");
+    site.follow(copy);
+    List<String> lost =
+        copy.names().stream()
+            .filter(name -> name.startsWith("history/epochs/") && !earlier.contains(name))
+            .toList();
+    write("cy");
+    site.follow(copy);
+    lost.forEach(name -> copy.delete(name).join());
+    assertThatThrownBy(() -> check(LATEST)).hasMessageContaining("lacks the archive");
+
+    site.follow(copy, progress, _ -> {});
+    assertThat(status().restorable()).isFalse();
+    site.follow(copy);
+
+    assertThat(status()).isEqualTo(new FollowerStatus(Site.COPY, true, 0, 0, ""));
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrder("ann", "bob", "cy");
   }
 
   /** The first has chosen what to delete when the second copies and relies on more. */

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
+import keystone.blob.Urgency;
 
 /** A command's views of a bucket, in which something happens before uploads of certain names. */
 final class Interruptions {
@@ -47,6 +48,17 @@ final class Interruptions {
           throw new IllegalStateException("killed");
         }
         left -= isChange ? 1 : 0;
+      }
+    };
+  }
+
+  /** Objects that the bucket does not have are read from another. */
+  static BlobStore readingFrom(BlobStore bucket, BlobStore other) {
+    return new ForwardingBlobStore(bucket) {
+      @Override
+      public CompletableFuture<byte[]> get(String name, long offset, int length, Urgency urgency) {
+        return super.get(name, offset, length, urgency)
+            .exceptionallyCompose(_ -> other.get(name, offset, length, urgency));
       }
     };
   }

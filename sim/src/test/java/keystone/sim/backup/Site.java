@@ -204,6 +204,10 @@ final class Site {
   }
 
   void follow(BlobStore target, Progress progress, Consumer<Follower> life) {
+    follow(bucket, target, progress, life);
+  }
+
+  void follow(BlobStore source, BlobStore target, Progress progress, Consumer<Follower> life) {
     command(session -> {
       FollowedCluster.Sessions same =
           new FollowedCluster.Sessions() {
@@ -216,7 +220,7 @@ final class Site {
           new Follower(
               new FollowedCluster(same, session.loop(), session.history()),
               Follower.requireFit(session),
-              new Follower.Buckets(() -> bucket, () -> target, COPY),
+              new Follower.Buckets(() -> source, () -> target, COPY),
               progress)) {
         follower.start();
         life.accept(follower);
