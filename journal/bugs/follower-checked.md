@@ -32,3 +32,16 @@ epochs again from the latest scheduled checkpoint. It had the listing already, s
 - The directory times the lag from when it learned of the copy, or from a member's own start. A new copy whose first checkpoint is hours old shows too
   small a lag until it has caught up.
 - A kill leaves the objects that were passing in the temporary folder. The manual had said that nothing is kept on disk.
+
+## What held on real processes
+
+A client wrote throughout the first run. Each run ended with the cluster and its bucket destroyed, and the next cluster was restored from the copy alone.
+
+| Run | Result |
+|---|---|
+| TLS, two endpoints in the copy, three kills during the first checkpoints, then two followers, one paused through `admin erase` while the other was killed. Three imports and an index | No erased text was left in the copy. The restore had every write but the last 8 of 889, under a second's. A time before the last import was found too |
+| A follower that ran during a restore into its cluster, and through `admin rebuild` of every partition | A restore in place on its copy had everything |
+| A follower of that cluster, and `admin erase` of what it had inherited | No erased text was left in either bucket. The copy restored into twice as many partitions |
+| The cluster's own bucket, another cluster's copy, endpoints in another order, and one left out | Each was refused |
+
+Not run: several endpoints in the cluster's own bucket, a store other than the local service, and a kill of a real follower in the middle of a pruning, which only `FollowerTest` has.
