@@ -7,6 +7,8 @@ Near its peak, `churn` had a *bad second*, with writes' p99 over 50 ms, in about
 2. **Healthy nodes swapped** unflushed writes out to their disks.
 3. **Needless benchings,** on any machine that is not quiet. One turns a bad second into thirty.
 
+**The three changes below were not compared on a quiet machine, so no gain in the peak is shown.** The aim of 26,000 a second is missed.
+
 "Quiet" is a 32-core AMD EPYC virtual machine that ran nothing else. "Shared" is one whose other 24 cores were busy, with the cluster's folders in memory, so that its
 disk could be no cause. Both ran the small shape on 8 cores. Figures from the shared one are single runs.
 
@@ -45,7 +47,9 @@ is about 2% of the core loop. The loops' own CPU was 11% apart in that run, and 
 A proxy optimized a method after 750 calls, which its planner passed, as each change of the catalog has the texts planned again. With 3,000, its C2 took 13.0 s in place of 19.1, in runs at
 11,000 and 14,000 a second, and under 1% of its loops' time was in C1's code.
 
-That did not make room for the JVM's own inlining. Of two proxies with equal loads, the one with `FreqInlineSize=325` took 27.7 s of C2 against 13.1. Its loops took 15% more in the warm-up,
+**A slower warm-up is not ruled out.** With the later thresholds, its second step had medians of 13 ms to 1.9 s on the shared machine, against 19 to 524 ms before. The slow ones came when that machine was at its busiest.
+
+They did not make room for the JVM's own inlining. Of two proxies with equal loads, the one with `FreqInlineSize=325` took 27.7 s of C2 against 13.1. Its loops took 15% more in the warm-up,
 and 2% less from the 45th second on. The directory's members gained nothing from the proxy's thresholds.
 
 ### One scheduling group, which failed
