@@ -39,7 +39,7 @@ class TeamsTest {
     team("set", "fraud", "--share", "300", "--cpu-millis", "5000", "--memory", "64m").succeeded();
     team("set", "fraud", "--cpu-millis", "0", "--cold-reads", "70").succeeded();
     assertThat(run("ana", "CALL keystone.teams()"))
-        .containsExactly(Arrays.asList("fraud", 300L, null, 70L, 64L << 20, 2000L, 0L));
+        .containsExactly(Arrays.asList("fraud", 300L, null, 70L, 64L << 20, 2000L, 0L, "snapshot"));
     assertThat(team("list").succeeded().out()).contains("fraud", "root");
     assertThatThrownBy(() -> run("ana", "CALL keystone.setTeam('fraud', {share: 999})"))
         .hasMessageContaining("may not change teams");

@@ -13,6 +13,7 @@ import keystone.directory.client.ReadVersion;
 import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Isolation;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import keystone.wire.Address;
@@ -224,7 +225,7 @@ final class SessionTest {
     assertThat(submit(writer, properties("a", List.of("more"))).message()).contains("The team a");
     submit(writer, properties("b", List.of("p0", "theirs"))).orThrow();
 
-    Team raised = new Team(seen.id(), "a", seen.share(), 0, 0, 0, 2001, 0);
+    Team raised = new Team(seen.id(), "a", seen.share(), 0, 0, 0, 2001, 0, Isolation.SNAPSHOT);
     submit(writer, new AccountChange.ReplaceTeam(seen, raised)).orThrow();
     submit(writer, properties("a", List.of("more"))).orThrow();
     assertThat(read(writer).image().catalog().teams())

@@ -32,6 +32,7 @@ import keystone.sim.workload.Handles;
 import keystone.sim.workload.History;
 import keystone.sim.workload.Migrations;
 import keystone.sim.workload.Parcels;
+import keystone.sim.workload.Rotas;
 import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -62,6 +63,9 @@ public final class Run {
   /** Two seeds in this many follow the change feed. */
   private static final int FEED_PERIOD = 5;
 
+  /** Four seeds in this many have serializable transactions. */
+  private static final int SERIALIZABLE_PERIOD = 11;
+
   private final Simulation simulation;
   private final long crowdIdleNanos;
   private final Scenario scenario;
@@ -73,6 +77,9 @@ public final class Run {
 
   /** Null in the seeds that leave the change feed off. */
   private final @Nullable FeedFollower feed;
+
+  /** Null in the seeds that have no serializable transactions. */
+  private final @Nullable Rotas rotas;
 
   private boolean storming;
 
@@ -107,6 +114,7 @@ public final class Run {
             observer,
             this::proxyStarted);
     observer.history().watch(cluster.bucket());
+    rotas = Math.floorMod(seed, SERIALIZABLE_PERIOD) < 4 ? new Rotas() : null;
     feed =
         Math.floorMod(seed, FEED_PERIOD) >= 2
             ? null
@@ -141,6 +149,10 @@ public final class Run {
     if (feed != null) {
       demandOfAClient("the posts have a key", feed::setUp);
     }
+    if (rotas != null) {
+      demandOfAClient("the rotas have a key", rotas::setUp);
+      history.serializeSome();
+    }
     misleadNodes();
     Nemesis nemesis = new Nemesis(simulation, cluster, scenario.faults(), trace);
     storming = true;
@@ -167,6 +179,9 @@ public final class Run {
         "dropped entries are deleted",
         () -> observer.image().catalog().uniques().stream().allMatch(Unique::isReady));
     demandOfAClient("released keys are checked", client -> new Handles(client).checkAll());
+    if (rotas != null) {
+      demandOfAClient("the rotas are inspected", rotas::inspectAll);
+    }
     recover();
     // With each node away in turn, the other replicas must have everything too.
     for (Machine node : nodesToRoll()) {
@@ -332,6 +347,15 @@ public final class Run {
     if (feed != null) {
       startFeedClients(proxy, feed);
     }
+    if (rotas != null) {
+      startRotaClients(proxy, rotas);
+    }
+  }
+
+  private void startRotaClients(Proxy proxy, Rotas all) {
+    repeat(
+        proxy, 10, () -> together(proxy, Collections.nCopies(3, () -> all.addDuty(proxy.client))));
+    repeat(proxy, 4, () -> all.inspectLatest(proxy.client));
   }
 
   private void startFeedClients(Proxy proxy, FeedFollower follower) {

@@ -51,12 +51,16 @@ public final class TeamCommands {
             "How many labels, types and property names it may make (at first 2000); 0 for no quota.")
     private @Nullable Long names;
 
+    @Option(names = "--isolation", description = "serializable or snapshot (at first snapshot).")
+    private @Nullable String isolation;
+
     private Map<String, @Nullable Object> toMap() {
       Map<String, @Nullable Object> given = new HashMap<>();
       given.put("cpuMillis", cpuMillis);
       given.put("coldReads", coldReads);
       given.put("memoryBytes", memoryBytes);
       given.put("names", names);
+      given.put("isolation", isolation);
       given.values().removeIf(value -> value == null);
       given.replaceAll((_, quota) -> Long.valueOf(0).equals(quota) ? null : quota);
       if (share != null) {
@@ -66,7 +70,7 @@ public final class TeamCommands {
     }
   }
 
-  @Command(name = "set", description = "Changes a team's share or quotas.")
+  @Command(name = "set", description = "Changes a team's share, quotas or isolation.")
   void set(
       @Mixin ClientOptions client,
       @Parameters(paramLabel = "NAME") String name,

@@ -42,6 +42,9 @@ public final class UserCommands {
         description = "The only edge types allowed, or * for all.")
     private @Nullable List<String> types;
 
+    @Option(names = "--isolation", description = "serializable, snapshot, or team for its team's.")
+    private @Nullable String isolation;
+
     private Map<String, @Nullable Object> toMap() {
       Map<String, @Nullable Object> given = new HashMap<>();
       given.put(
@@ -52,6 +55,9 @@ public final class UserCommands {
       given.put("types", types);
       given.values().removeIf(value -> value == null);
       given.replaceAll((_, value) -> List.of(ALL).equals(value) ? null : value);
+      if (isolation != null) {
+        given.put("isolation", isolation.equals("team") ? null : isolation);
+      }
       return given;
     }
   }

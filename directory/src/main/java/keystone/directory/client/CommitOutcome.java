@@ -10,7 +10,9 @@ public sealed interface CommitOutcome {
     /** It was planned before the latest change to a fence or a key. */
     FENCE_CHANGED,
     SESSION_EXPIRED,
-    /** A primary had it aborted for staying pending too long. */
+    /**
+     * A primary had it aborted for staying pending too long, or the leader refused its certificate.
+     */
     TOO_SLOW
   }
 

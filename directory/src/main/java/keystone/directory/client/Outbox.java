@@ -17,6 +17,7 @@ import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
+import keystone.wire.directory.Certificate;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.Listing;
@@ -39,6 +40,7 @@ final class Outbox {
       long tick,
       TransactionId id,
       long fenceVersion,
+      @Nullable Certificate certificate,
       Consumer<CommitOutcome> done,
       boolean abandoned) {}
 
@@ -89,8 +91,13 @@ final class Outbox {
 
   private long firstCommand;
 
-  void addCommit(long tick, TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
-    commits.add(new Commit(tick, id, fenceVersion, done, false));
+  void addCommit(
+      long tick,
+      TransactionId id,
+      long fenceVersion,
+      @Nullable Certificate certificate,
+      Consumer<CommitOutcome> done) {
+    commits.add(new Commit(tick, id, fenceVersion, certificate, done, false));
   }
 
   void addFinished(long tick, long sequence) {
@@ -126,7 +133,7 @@ final class Outbox {
       return;
     }
     commits.remove(commit);
-    commits.add(new Commit(tick, id, commit.fenceVersion, commit.done, true));
+    commits.add(new Commit(tick, id, commit.fenceVersion, null, commit.done, true));
     for (Submitted submitted : commands) {
       if ((submitted.command instanceof SessionCommand.ChangeCatalog tied
               && id.equals(tied.writes()))
@@ -152,9 +159,12 @@ final class Outbox {
     return commits.size() + commands.size();
   }
 
-  /** Of the commands that the leader lacks. */
+  /** Of the certificates, and the commands that the leader lacks. */
   long commandBytes() {
     long bytes = 0;
+    for (Commit commit : commits) {
+      bytes += commit.certificate == null ? 0 : commit.certificate.sizeBytes();
+    }
     for (Submitted submitted : commands) {
       bytes += submitted.upload != null && submitted.upload.isDone() ? 0 : submitted.bytes;
     }
@@ -220,6 +230,17 @@ final class Outbox {
       }
     }
     return true;
+  }
+
+  /** Those of the commits in {@link #work}, which may not go without them. */
+  List<Certificate> certificates() {
+    List<Certificate> all = new ArrayList<>(0);
+    for (Commit commit : commits) {
+      if (commit.certificate != null) {
+        all.add(commit.certificate);
+      }
+    }
+    return all;
   }
 
   SessionWork work() {

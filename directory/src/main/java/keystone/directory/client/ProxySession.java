@@ -14,6 +14,7 @@ import keystone.model.catalog.FenceHistory;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
+import keystone.wire.directory.Certificate;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
@@ -214,11 +215,20 @@ public final class ProxySession {
    * {@link #abandon} it.
    */
   public void commit(TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
+    commit(id, fenceVersion, null, done);
+  }
+
+  /** The same, with a certificate if it is serializable. */
+  public void commit(
+      TransactionId id,
+      long fenceVersion,
+      @Nullable Certificate certificate,
+      Consumer<CommitOutcome> done) {
     if (id.session() != session) {
       loop.execute(() -> done.accept(CommitOutcome.Aborted.SESSION_EXPIRED));
       return;
     }
-    outbox.addCommit(work.next(), id, fenceVersion, done);
+    outbox.addCommit(work.next(), id, fenceVersion, certificate, done);
     work.plan();
   }
 
@@ -390,7 +400,8 @@ public final class ProxySession {
         lane.equals(work) ? outbox.replicated() : LogEnds.NONE,
         failedJobs.report(image.catalog()),
         deadline,
-        carried);
+        carried,
+        carried.commits().isEmpty() ? List.of() : outbox.certificates());
   }
 
   /**

@@ -67,6 +67,7 @@ final class TickService {
   private final DirectoryState state;
   private final Rounds rounds;
   private final WorkDeadlines deadlines;
+  private final Certifier certifier;
   private final Deltas deltas;
   private final ClusterClock clock;
   private final LogNotes logNotes;
@@ -95,6 +96,7 @@ final class TickService {
     this.deltas = deltas;
     this.logNotes = logNotes;
     deadlines = new WorkDeadlines(loop, rounds);
+    certifier = new Certifier(state, rounds);
     decisions = new RecentDecisions(state);
     silent = new SilentProxies(state, rounds);
     laggards = new Laggards(loop.nowNanos());
@@ -181,8 +183,12 @@ final class TickService {
       return uploads.add(piece);
     }
     SessionWork work = uploads.complete(tick.work());
-    return work != null
-        && deadlines.propose(new Command.Work(tick.session(), work), tick.deadline());
+    if (work == null || !deadlines.admits(tick.deadline())) {
+      return false;
+    }
+    SessionWork certified = certifier.certify(tick.session(), work, tick.certificates());
+    deadlines.propose(new Command.Work(tick.session(), certified), tick.deadline());
+    return true;
   }
 
   /**

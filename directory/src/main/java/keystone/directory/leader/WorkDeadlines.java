@@ -27,15 +27,16 @@ final class WorkDeadlines {
     return new WorkDeadline(rounds.term(), nowNanos() + WorkDeadline.LIFE_NANOS);
   }
 
-  /** Returns false, having done nothing, if the deadline has passed or is another leader's. */
-  boolean propose(Command.Work work, WorkDeadline deadline) {
-    if (deadline.term() != rounds.term() || deadline.nanos() <= nowNanos()) {
-      return false;
-    }
+  /** False if the deadline has passed or is another leader's. */
+  boolean admits(WorkDeadline deadline) {
+    return deadline.term() == rounds.term() && deadline.nanos() > nowNanos();
+  }
+
+  /** Takes work whose deadline it has just admitted. */
+  void propose(Command.Work work, WorkDeadline deadline) {
     undecided.add(deadline.nanos());
     rounds.propose(work);
     rounds.afterNext(_ -> undecided.remove(deadline.nanos()));
-    return true;
   }
 
   /** Whether work may yet be applied whose client has been told that its outcome is unknown. */

@@ -93,7 +93,8 @@ final class TickLinkTest implements TickLink.Listener {
         LogEnds.NONE,
         List.of(),
         WorkDeadline.NONE,
-        SessionWork.NONE);
+        SessionWork.NONE,
+        List.of());
   }
 
   private static TickReply version() {

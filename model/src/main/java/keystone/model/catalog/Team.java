@@ -13,6 +13,7 @@ import keystone.model.io.ByteWriter;
  * @param memoryBytes what its transactions may hold together in one proxy
  * @param names how many labels, types and property names it may make, as {@link NameLimits} counts
  * @param namesUsed how many it has made
+ * @param isolation that of its transactions, unless they or their users choose
  */
 public record Team(
     int id,
@@ -22,7 +23,8 @@ public record Team(
     long coldReads,
     long memoryBytes,
     long names,
-    long namesUsed) {
+    long namesUsed,
+    Isolation isolation) {
   public static final int DEFAULT_SHARE = 100;
   public static final int MAX_SHARE = 10_000;
   public static final long DEFAULT_NAMES = 2_000;
@@ -33,15 +35,15 @@ public record Team(
 
   private static final int SHARE_BITS = 14;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** A team with the default quota of names, which has made none. */
   public Team(int id, String name, int share, long cpuMillis, long coldReads, long memoryBytes) {
-    this(id, name, share, cpuMillis, coldReads, memoryBytes, DEFAULT_NAMES, 0);
+    this(id, name, share, cpuMillis, coldReads, memoryBytes, DEFAULT_NAMES, 0, Isolation.SNAPSHOT);
   }
 
   public Team withNamesUsed(long used) {
-    return new Team(id, name, share, cpuMillis, coldReads, memoryBytes, names, used);
+    return new Team(id, name, share, cpuMillis, coldReads, memoryBytes, names, used, isolation);
   }
 
   public static Team withDefaults(int id, String name) {
@@ -67,7 +69,10 @@ public record Team(
     return cost * DEFAULT_SHARE / shareOf(badge);
   }
 
-  /** Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number. */
+  /**
+   * Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number.
+   * Format 3 is format 2 for a serializable team.
+   */
   public static Team read(ByteReader in) {
     int first = in.readVarInt();
     int format = first == 0 ? in.readFormat("a team", FORMAT) : 1;
@@ -79,12 +84,13 @@ public record Team(
         in.readVarLong(),
         in.readVarLong(),
         format == 1 ? DEFAULT_NAMES : in.readVarLong(),
-        format == 1 ? 0 : in.readVarLong());
+        format == 1 ? 0 : in.readVarLong(),
+        format < FORMAT ? Isolation.SNAPSHOT : Isolation.SERIALIZABLE);
   }
 
   public void write(ByteWriter out) {
     out.writeByte(0);
-    out.writeByte(FORMAT);
+    out.writeByte(isolation == Isolation.SERIALIZABLE ? FORMAT : 2);
     out.writeVarInt(id);
     out.writeString(name);
     out.writeVarInt(share);
@@ -97,8 +103,15 @@ public record Team(
 
   @Override
   public String toString() {
-    return "%s (share %d, cpuMillis %s, coldReads %s, memoryBytes %s, names %s)"
-        .formatted(name, share, text(cpuMillis), text(coldReads), text(memoryBytes), text(names));
+    return "%s (share %d, cpuMillis %s, coldReads %s, memoryBytes %s, names %s%s)"
+        .formatted(
+            name,
+            share,
+            text(cpuMillis),
+            text(coldReads),
+            text(memoryBytes),
+            text(names),
+            isolation == Isolation.SNAPSHOT ? "" : ", " + isolation);
   }
 
   private static String text(long quota) {

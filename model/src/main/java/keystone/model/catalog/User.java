@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param passwordHash the algorithm, its cost, the salt and the hash, in one text
  * @param labels the only identifying labels that the roles read and write give it, or null for all
  * @param types likewise the only edge types
+ * @param isolation that of its transactions that make no choice, or null for its team's
  */
 public record User(
     String name,
@@ -22,15 +23,21 @@ public record User(
     @Nullable List<String> labels,
     @Nullable List<String> types,
     boolean suspended,
-    boolean mustChangePassword) {
+    boolean mustChangePassword,
+    @Nullable Isolation isolation) {
+  // The bits of the last byte. Before level 3 it has only the first.
+  private static final int MUST_CHANGE_PASSWORD = 1;
+  private static final int SNAPSHOT = 2;
+  private static final int SERIALIZABLE = 4;
 
   /** An active user without limits. */
   public User(String name, String team, String passwordHash, List<String> roles) {
-    this(name, team, passwordHash, roles, null, null, false, false);
+    this(name, team, passwordHash, roles, null, null, false, false, null);
   }
 
   public User named(String other) {
-    return new User(other, team, passwordHash, roles, labels, types, suspended, mustChangePassword);
+    return new User(
+        other, team, passwordHash, roles, labels, types, suspended, mustChangePassword, isolation);
   }
 
   public User withRole(String role, boolean present) {
@@ -42,19 +49,26 @@ public record User(
         labels,
         types,
         suspended,
-        mustChangePassword);
+        mustChangePassword,
+        isolation);
   }
 
   public static User read(ByteReader in) {
+    String name = in.readString();
+    String team = in.readString();
+    String passwordHash = in.readString();
+    List<String> roles = readNames(in);
+    List<String> labels = in.readOptional(User::readNames);
+    List<String> types = in.readOptional(User::readNames);
+    boolean suspended = in.readBoolean();
+    int flags = in.readByte();
+    Isolation isolation =
+        (flags & SERIALIZABLE) != 0
+            ? Isolation.SERIALIZABLE
+            : (flags & SNAPSHOT) != 0 ? Isolation.SNAPSHOT : null;
+    boolean mustChange = (flags & MUST_CHANGE_PASSWORD) != 0;
     return new User(
-        in.readString(),
-        in.readString(),
-        in.readString(),
-        readNames(in),
-        in.readOptional(User::readNames),
-        in.readOptional(User::readNames),
-        in.readBoolean(),
-        in.readBoolean());
+        name, team, passwordHash, roles, labels, types, suspended, mustChange, isolation);
   }
 
   /** As catalogs up to format 3 have it, with the number of one of the fixed roles. */
@@ -67,7 +81,8 @@ public record User(
         in.readOptional(User::readNames),
         in.readOptional(User::readNames),
         false,
-        false);
+        false,
+        null);
   }
 
   public void write(ByteWriter out) {
@@ -78,20 +93,24 @@ public record User(
     out.writeOptional(labels, User::writeNames);
     out.writeOptional(types, User::writeNames);
     out.writeBoolean(suspended);
-    out.writeBoolean(mustChangePassword);
+    out.writeByte(
+        (mustChangePassword ? MUST_CHANGE_PASSWORD : 0)
+            | (isolation == Isolation.SNAPSHOT ? SNAPSHOT : 0)
+            | (isolation == Isolation.SERIALIZABLE ? SERIALIZABLE : 0));
   }
 
   /** Leaves the hash out, so that it cannot reach a log. */
   @Override
   public String toString() {
-    return "%s (team %s, roles %s, labels %s, types %s%s)"
+    return "%s (team %s, roles %s, labels %s, types %s%s%s)"
         .formatted(
             name,
             team,
             roles,
             labels == null ? "all" : labels,
             types == null ? "all" : types,
-            suspended ? ", suspended" : "");
+            suspended ? ", suspended" : "",
+            isolation == null ? "" : ", " + isolation);
   }
 
   private static List<String> readNames(ByteReader in) {

@@ -45,7 +45,8 @@ final class NameLimitsTest {
   @Test
   void aTeamInFormat1GetsTheDefaultQuota() {
     Team old = Team.read(new ByteReader(HexFormat.of().parseHex("07016164010203")));
-    assertThat(old).isEqualTo(new Team(7, "a", 100, 1, 2, 3, Team.DEFAULT_NAMES, 0));
+    assertThat(old)
+        .isEqualTo(new Team(7, "a", 100, 1, 2, 3, Team.DEFAULT_NAMES, 0, Isolation.SNAPSHOT));
     ByteWriter out = new ByteWriter();
     old.withNamesUsed(5).write(out);
     assertThat(Team.read(new ByteReader(out.toArray()))).isEqualTo(old.withNamesUsed(5));

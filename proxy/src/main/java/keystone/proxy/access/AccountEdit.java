@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.Level;
 import keystone.wire.directory.AccountChange;
 import keystone.wire.directory.Accounts;
 
@@ -46,6 +47,8 @@ public record AccountEdit(
 
     /** The roles without those edits. */
     AccessPolicy committedPolicy();
+
+    boolean isAt(Level level);
 
     /** Keeps the edit that a call asks for, or throws if the directory would refuse it. */
     void hold(List<?> call, Supplier<AccountEdit> edit);

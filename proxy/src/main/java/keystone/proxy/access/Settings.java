@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Isolation;
+import keystone.model.io.Level;
 import keystone.query.graph.IfExisting;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,19 @@ final class Settings {
       return given;
     }
     throw invalid(key + " must be true or false");
+  }
+
+  /** Null stands for no choice. A choice is stored in a form that needs level 3. */
+  static @Nullable Isolation isolation(
+      Map<?, ?> settings, @Nullable Isolation ifLeftOut, AccountEdit.Holder edits) {
+    if (!settings.containsKey(Isolation.SETTING)) {
+      return ifLeftOut;
+    }
+    Isolation given = Isolation.parse(settings.get(Isolation.SETTING));
+    if (given != null && !edits.isAt(Level.THIRD)) {
+      throw Isolation.needsUpgrade();
+    }
+    return given;
   }
 
   /** Whether something was found. Throws if it was not, unless that is allowed. */

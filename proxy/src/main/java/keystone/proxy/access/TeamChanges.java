@@ -4,8 +4,10 @@ import static keystone.proxy.access.Settings.invalid;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import keystone.model.access.Action;
+import keystone.model.catalog.Isolation;
 import keystone.model.catalog.Team;
 import keystone.query.graph.Teams;
 import keystone.wire.directory.AccountChange;
@@ -13,7 +15,7 @@ import keystone.wire.directory.AccountChange;
 /** Administrators manage every team. Anyone else sees only its own. */
 public final class TeamChanges implements Teams {
   private static final Set<String> SETTINGS =
-      Set.of("share", "cpuMillis", "coldReads", "memoryBytes", "names");
+      Set.of("share", "cpuMillis", "coldReads", "memoryBytes", "names", Isolation.SETTING);
   private static final long MIN_MEMORY_BYTES = 1 << 20;
   private static final long MAX_QUOTA = 1L << 50;
 
@@ -39,7 +41,8 @@ public final class TeamChanges implements Teams {
   public void set(String name, Map<?, ?> settings) {
     rights.require(Action.ALL_DBMS_PRIVILEGES, "change teams");
     if (!settings.keySet().stream().allMatch(SETTINGS::contains)) {
-      throw invalid("A team's settings are share, cpuMillis, coldReads, memoryBytes and names");
+      throw invalid(
+          "A team's settings are share, cpuMillis, coldReads, memoryBytes, names and isolation");
     }
     edits.hold(List.of("setTeam", name, settings), () -> setting(name, settings));
   }
@@ -67,7 +70,9 @@ public final class TeamChanges implements Teams {
             quota(settings, "coldReads", 1, old.coldReads()),
             quota(settings, "memoryBytes", MIN_MEMORY_BYTES, old.memoryBytes()),
             quota(settings, "names", 1, old.names()),
-            old.namesUsed());
+            old.namesUsed(),
+            Objects.requireNonNullElse(
+                Settings.isolation(settings, old.isolation(), edits), Isolation.SNAPSHOT));
     return new AccountEdit(new AccountChange.ReplaceTeam(old, team), "set the team " + team);
   }
 

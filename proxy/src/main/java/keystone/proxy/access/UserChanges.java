@@ -14,6 +14,7 @@ import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.model.access.Action;
 import keystone.model.access.Role;
+import keystone.model.catalog.Isolation;
 import keystone.model.catalog.User;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Workers;
@@ -26,7 +27,15 @@ import org.jspecify.annotations.Nullable;
 public final class UserChanges implements Users {
   private static final String MUST_CHANGE = "passwordChangeRequired";
   private static final List<String> SETTINGS =
-      List.of("password", MUST_CHANGE, "suspended", "team", "role", "labels", "types");
+      List.of(
+          "password",
+          MUST_CHANGE,
+          "suspended",
+          "team",
+          "role",
+          "labels",
+          "types",
+          Isolation.SETTING);
   private static final int MIN_PASSWORD_CHARS = 8;
 
   private final Identity actor;
@@ -81,7 +90,7 @@ public final class UserChanges implements Users {
           "The first user must have the role admin: CALL keystone.setUser(name, {password: ..., role: 'admin'})");
     }
     if (Settings.mayCreate(find(name), "user", name, ifExisting)) {
-      replace(new User(name, name, "", List.of(), null, null, false, true), settings);
+      replace(new User(name, name, "", List.of(), null, null, false, true, null), settings);
     }
   }
 
@@ -236,7 +245,8 @@ public final class UserChanges implements Users {
         settings.containsKey("labels") ? names(settings.get("labels")) : base.labels(),
         settings.containsKey("types") ? names(settings.get("types")) : base.types(),
         Settings.flag(settings, "suspended", base.suspended()),
-        Settings.flag(settings, MUST_CHANGE, base.mustChangePassword()));
+        Settings.flag(settings, MUST_CHANGE, base.mustChangePassword()),
+        Settings.isolation(settings, base.isolation(), edits));
   }
 
   private void require(Action action) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -13,6 +14,7 @@ import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
+import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.Level;
@@ -26,6 +28,7 @@ import keystone.proxy.access.WriteRights;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.commit.Certification;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
@@ -70,6 +73,7 @@ public final class Attempt implements Graph {
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable FinalChanges finalChanges;
+  private @Nullable SerializableRun serializable;
   private @Nullable EdgeIds edgeIds;
   private @Nullable SeenEdges seenEdges;
 
@@ -174,6 +178,16 @@ public final class Attempt implements Graph {
   /** What its primaries must check beside its writes. */
   public List<ReadSetEntry> readSet() {
     return speculation instanceof SpeculativeWrite write ? write.readSet() : List.of();
+  }
+
+  /** Call it before the first read. */
+  public void makeSerializable() {
+    serializable = new SerializableRun();
+  }
+
+  /** What the directory must check before these changes commit, if anything (W50). */
+  public @Nullable Certification certification(List<Change> changes) {
+    return serializable == null ? null : serializable.of(this, changes);
   }
 
   /** The vertices that it leaves to be deleted in stages. */
@@ -351,7 +365,8 @@ public final class Attempt implements Graph {
       return Read.of(null);
     }
     hasReadOnlyRows &= planned instanceof ReadSpec.Fetch;
-    return source.open(planned, input, overlay, guess);
+    Read read = source.open(planned, input, overlay, guess);
+    return serializable == null ? read : serializable.reads.note(planned, input, catalog(), read);
   }
 
   @Override
@@ -457,6 +472,9 @@ public final class Attempt implements Graph {
 
   @Override
   public void deleteInStages(VertexId vertex) {
+    if (serializable != null) {
+      throw SerializableRun.refusalOfStages();
+    }
 
     if (!(mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes))) {
       throw new ValueTooLarge(
@@ -482,6 +500,19 @@ public final class Attempt implements Graph {
 
   @Override
   public Management management() {
+    if (serializable != null) {
+      serializable.noteManagement();
+    }
+    return openManagement();
+  }
+
+  /** The vertex is then read like any other, so a serializable attempt may ask. */
+  @Override
+  public LongFunction<@Nullable VertexId> projectedIds() {
+    return openManagement().projectedGraphs()::vertexWithId;
+  }
+
+  private Management openManagement() {
     requireUpToDate();
     if (source instanceof MovableReads movable) {
       movable.loseLog();

@@ -18,6 +18,7 @@ import keystone.model.catalog.FenceHistory;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
+import keystone.wire.directory.Certificate;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
@@ -173,8 +174,13 @@ public final class DirectoryAccess {
     toHome.send(() -> hub.session().replicated(positions));
   }
 
-  public void commit(TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
-    toHome.send(() -> hub.session().commit(id, fenceVersion, outcome -> answer(done, outcome)));
+  public void commit(
+      TransactionId id,
+      long fenceVersion,
+      @Nullable Certificate certificate,
+      Consumer<CommitOutcome> done) {
+    toHome.send(() ->
+        hub.session().commit(id, fenceVersion, certificate, outcome -> answer(done, outcome)));
   }
 
   public void listValues(Listing written) {

@@ -23,6 +23,7 @@ import keystone.proxy.attempt.SharedRows;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.combine.Member.Ending;
 import keystone.proxy.combine.Member.Order;
+import keystone.proxy.commit.Certification;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.feed.Author;
 import keystone.proxy.locks.LockEscalation;
@@ -35,6 +36,7 @@ import keystone.proxy.system.SystemCaller;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Stage;
 import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction for the statements at the head of a line (W40). It takes its turn, loses
@@ -216,7 +218,22 @@ final class Group {
     var shares = GroupShares.of(layers, rows.sum(), snapshot.partitionCount());
     // The feed names each statement by one of the ids that follow the group's own (D20).
     int spareIds = snapshot.catalog().feed().isOn() ? layers.size() - 1 : 0;
-    locks.prepareGroup(snapshot.withSpareIds(spareIds, graph.directory()::finished), shares);
+    locks.prepareGroup(
+        snapshot.withSpareIds(spareIds, graph.directory()::finished),
+        shares,
+        certificationOf(layers));
+  }
+
+  /** Null if no statement is serializable. */
+  private static @Nullable Certification certificationOf(List<Layer> layers) {
+    Certification sum = null;
+    for (Layer layer : layers) {
+      if (layer.certification() != null) {
+        sum = sum == null ? new Certification() : sum;
+        sum.add(layer.certification());
+      }
+    }
+    return sum;
   }
 
   /** A review may wait for news, which those who have been reviewed already must then hear too. */

@@ -15,7 +15,9 @@ import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
 import keystone.model.change.UsedKeys;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.retry.Conflict;
 import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.Certificate;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.WrittenValues;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,12 @@ public final class Commit {
 
   /** Whether it may be sent again after a change of the schema that does not concern it (C5). */
   boolean mayPassFences = true;
+
+  /** Null unless it is serializable. */
+  @Nullable Certificate certificate;
+
+  /** Where to queue if the leader refuses that. */
+  long contested = Conflict.NO_ELEMENT;
 
   int unanswered;
   boolean metFullNode;
@@ -78,6 +86,13 @@ public final class Commit {
 
   public TransactionId id() {
     return id;
+  }
+
+  /** Makes it serializable. A change of the schema may alter the keys of what it has read (W52). */
+  public void certify(Certification certification) {
+    certificate = certification.toCertificate(id, snapshot);
+    contested = certification.element();
+    mayPassFences = certificate.isUnconditional();
   }
 
   public long fenceVersion() {

@@ -129,6 +129,13 @@ public final class Contention {
     }
   }
 
+  /** The same, for one that is serializable. Only those queue at such an element. */
+  public void giveWay(Certification certification) {
+    if (!quiet && isContended(certification.element())) {
+      throw new Conflict(certification.element(), List.of());
+    }
+  }
+
   private void waitBriefly(Turn turn) {
     long leftNanos = SHARED_WAIT_NANOS - heldNanos(turn);
     if (leftNanos <= 0) {

@@ -19,6 +19,7 @@ import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Caller;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.commit.Certification;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.retry.Conflict;
@@ -27,6 +28,7 @@ import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.WriteSet;
 import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one transaction holds against its rivals. Each step up costs them more, so a statement
@@ -104,6 +106,7 @@ public final class LockEscalation {
    *     change
    */
   public void prepare(Attempt attempt, List<Change> changes, boolean mayGiveWay) {
+    Certification certification = attempt.certification(changes);
     mayBeListed = false;
     passOthersLocks(attempt, changes);
     lockVertices(attempt, changes);
@@ -111,16 +114,22 @@ public final class LockEscalation {
     lastPrepared = changes;
     // One that holds anything is what the queue is waiting for.
     if (mayGiveWay && !turn.isHeld() && !holdsLock() && !pending.exist()) {
+      if (certification != null) {
+        queues.giveWay(certification);
+      }
       queues.giveWay(changes, loop, lifeline);
     }
-    pending.prepare(attempt, changes);
+    pending.prepare(attempt, changes, certification);
   }
 
   /** Prepares a group's shares, none of whose changes {@link #isHeldBack}. */
-  public void prepareGroup(Snapshot snapshot, SortedMap<Integer, List<Change>> shares) {
+  public void prepareGroup(
+      Snapshot snapshot,
+      SortedMap<Integer, List<Change>> shares,
+      @Nullable Certification certification) {
     lastPrepared =
         shares.values().stream().flatMap(List::stream).filter(RowChanges::isOne).toList();
-    pending.prepare(snapshot, shares, List.of());
+    pending.prepare(snapshot, shares, List.of(), certification);
   }
 
   /** Whether a fence, or another's lock, keeps out changes that were planned under this catalog. */

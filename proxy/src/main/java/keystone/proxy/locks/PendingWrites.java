@@ -12,6 +12,7 @@ import keystone.proxy.access.Clearance;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.commit.Certification;
 import keystone.proxy.commit.Commit;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.waiting.Lifeline;
@@ -79,15 +80,25 @@ public final class PendingWrites {
   }
 
   /** They take the place of any earlier ones, with no gap for a rival. */
-  void prepare(Attempt attempt, List<Change> changes) {
-    prepare(attempt.snapshot(), attempt.finalChanges().sharesOf(changes), attempt.readSet());
+  void prepare(Attempt attempt, List<Change> changes, @Nullable Certification certification) {
+    prepare(
+        attempt.snapshot(),
+        attempt.finalChanges().sharesOf(changes),
+        attempt.readSet(),
+        certification);
     preparedChanges += changes.size();
   }
 
   void prepare(
-      Snapshot snapshot, SortedMap<Integer, List<Change>> shares, List<ReadSetEntry> readSet) {
+      Snapshot snapshot,
+      SortedMap<Integer, List<Change>> shares,
+      List<ReadSetEntry> readSet,
+      @Nullable Certification certification) {
     schemaEdition = directory.schemaEdition();
     commit = committer.prepare(snapshot, shares, readSet, take(), lifeline);
+    if (certification != null) {
+      commit.certify(certification);
+    }
     whole = true;
   }
 

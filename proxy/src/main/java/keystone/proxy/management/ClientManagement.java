@@ -14,6 +14,7 @@ import keystone.model.access.AccessPolicy;
 import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
+import keystone.model.io.Level;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Clearance;
@@ -176,6 +177,11 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
           }
           return terminated;
         });
+  }
+
+  @Override
+  public boolean isAt(Level level) {
+    return attempt().isAt(level);
   }
 
   @Override

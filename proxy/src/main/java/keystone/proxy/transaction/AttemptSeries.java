@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Isolation;
 import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
@@ -72,6 +73,7 @@ final class AttemptSeries {
   private final TransactionServices services;
   private final GraphServices graph;
   private final @Nullable String checkpoint;
+  private final @Nullable Isolation isolation;
   private AttemptMode mode = AttemptMode.READ_ONLY;
   private Phase phase = Phase.Idle.INSTANCE;
   private Stake stake = Stake.None.INSTANCE;
@@ -87,6 +89,7 @@ final class AttemptSeries {
     this.services = services;
     this.graph = services.graph();
     this.checkpoint = options.checkpoint();
+    this.isolation = options.isolation();
     this.inputs = new Inputs(graph);
     this.idempotencyKey = options.readOnly() ? null : keyOf(identity, options, graph);
     long timeoutMillis =
@@ -486,7 +489,23 @@ final class AttemptSeries {
   }
 
   private Attempt newAttempt(Snapshot snapshot, @Nullable Speculation speculation) {
-    return new Attempt(graph, client, inputs, snapshot, mode, speculation);
+    Attempt fresh = new Attempt(graph, client, inputs, snapshot, mode, speculation);
+    // A snapshot is a point in the serial order, so one that only reads needs nothing more (W50).
+    if (!(mode instanceof AttemptMode.ReadOnly)
+        && isolationAt(snapshot) == Isolation.SERIALIZABLE) {
+      fresh.makeSerializable();
+    }
+    return fresh;
+  }
+
+  /**
+   * The snapshot's catalog has every setting that was acknowledged before the transaction began.
+   */
+  private Isolation isolationAt(Snapshot snapshot) {
+    Identity identity = client.identity();
+    return isolation != null
+        ? isolation
+        : Isolation.byDefault(snapshot.catalog(), identity.user(), identity.team());
   }
 
   /** Guards a new attempt against what made the earlier ones fail. */

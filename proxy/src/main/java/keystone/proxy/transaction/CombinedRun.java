@@ -102,7 +102,12 @@ final class CombinedRun implements Member.Work {
       List<Change> changes = attempts.finalChanges(attempt);
       WriteSet holds = reads.holdsBeside(changes);
       hasWritten = !changes.isEmpty();
-      return new Layer(attempt.writes(), changes, attempt.finalChanges().sharesOf(changes), holds);
+      return new Layer(
+          attempt.writes(),
+          changes,
+          attempt.finalChanges().sharesOf(changes),
+          holds,
+          attempt.certification(changes));
     } finally {
       attempts.meter.stop();
       attempts.meter.setHoldsOthersUp(false);

@@ -4,6 +4,7 @@ import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
+import keystone.model.catalog.Isolation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ public record TransactionOptions(
 
   public TransactionOptions from(Client sender) {
     return new TransactionOptions(readOnly, timeoutMillis, metadata, sender);
+  }
+
+  /** Null if it leaves that to its user and team. */
+  @Nullable Isolation isolation() {
+    return Isolation.parse(metadata.get(Isolation.SETTING));
   }
 
   /** The name of the checkpoint to read, if any. */

@@ -32,7 +32,7 @@ final class GroupSharesTest {
 
   private static Layer layer(Change... changes) {
     List<Change> all = List.of(changes);
-    return new Layer(new WriteSet(), all, new TreeMap<>(Map.of(0, all)), new WriteSet());
+    return new Layer(new WriteSet(), all, new TreeMap<>(Map.of(0, all)), new WriteSet(), null);
   }
 
   private static Change witness(String key) {

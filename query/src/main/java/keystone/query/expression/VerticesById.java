@@ -18,7 +18,6 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
-import keystone.query.gds.ProjectedGraphs;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +49,8 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
       execution.checkpoint();
     }
     if (!hashed.isEmpty()) {
-      ProjectedGraphs.Own projected = execution.graph().management().projectedGraphs();
-      hashed.replaceAll((id, _) -> projected.vertexWithId(id));
+      var projected = execution.graph().projectedIds();
+      hashed.replaceAll((id, _) -> projected.apply(id));
     }
     if (hashed.containsValue(null)) {
       scanFor(hashed, execution);

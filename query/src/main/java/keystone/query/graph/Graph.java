@@ -3,6 +3,7 @@ package keystone.query.graph;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -195,6 +196,11 @@ public interface Graph {
 
   default Management management() {
     throw KeystoneException.unsupported("Managing the database here");
+  }
+
+  /** Gives the vertex that has a hashed id, if one of the user's projected graphs knows it. */
+  default LongFunction<@Nullable VertexId> projectedIds() {
+    return management().projectedGraphs()::vertexWithId;
   }
 
   /** The name that the client signed in with. Empty if there are no users. */

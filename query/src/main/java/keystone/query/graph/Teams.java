@@ -10,7 +10,10 @@ import keystone.model.catalog.Team;
 public interface Teams {
   List<Team> list();
 
-  /** Changes the given settings of a team: share, cpuMillis, coldReads, memoryBytes. */
+  /**
+   * Changes the given settings of a team: share, cpuMillis, coldReads, memoryBytes, names,
+   * isolation.
+   */
   void set(String name, Map<?, ?> settings);
 
   /** Removes a team that has no users. */

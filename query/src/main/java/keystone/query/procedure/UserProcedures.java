@@ -28,7 +28,8 @@ final class UserProcedures {
           Definition.of(
               Access.READ,
               "keystone.users() (user: STRING, team: STRING, role: STRING OR NULL,"
-                  + " labels: LIST<STRING> OR NULL, types: LIST<STRING> OR NULL)",
+                  + " labels: LIST<STRING> OR NULL, types: LIST<STRING> OR NULL,"
+                  + " isolation: STRING OR NULL)",
               "The users and their rights.",
               call -> call.management().users().list().stream().map(UserProcedures::user)),
           Definition.action(
@@ -77,7 +78,7 @@ final class UserProcedures {
               Access.READ,
               "keystone.teams() (team: STRING, share: INTEGER, cpuMillis: INTEGER OR NULL,"
                   + " coldReads: INTEGER OR NULL, memoryBytes: INTEGER OR NULL,"
-                  + " names: INTEGER OR NULL, namesUsed: INTEGER)",
+                  + " names: INTEGER OR NULL, namesUsed: INTEGER, isolation: STRING)",
               "The teams and their quotas.",
               call -> call.management().teams().list().stream().map(UserProcedures::team)),
           Definition.action(
@@ -116,7 +117,8 @@ final class UserProcedures {
         user.team(),
         Role.FIXED.reversed().stream().filter(user.roles()::contains).findFirst().orElse(null),
         user.labels(),
-        user.types());
+        user.types(),
+        user.isolation() == null ? null : user.isolation().toString());
   }
 
   private static List<?> team(Team team) {
@@ -127,7 +129,8 @@ final class UserProcedures {
         quota(team.coldReads()),
         quota(team.memoryBytes()),
         quota(team.names()),
-        team.namesUsed());
+        team.namesUsed(),
+        team.isolation().toString());
   }
 
   private static @Nullable Long quota(long value) {

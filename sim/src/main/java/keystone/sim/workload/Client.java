@@ -8,11 +8,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Isolation;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.system.Administration;
@@ -165,7 +167,7 @@ public record Client(Database database, History history, RandomGenerator random)
     Map<String, @Nullable Object> parameters = new HashMap<>(write.parameters());
     parameters.put("run", null);
     long floor = history.newestVersionSeen();
-    try (Transaction transaction = database.begin(options)) {
+    try (Transaction transaction = database.begin(withIsolationOf(write, options))) {
       long created = 0;
       RowSink sink = row -> parameters.put("saw", row[0]);
       if (autoCommit) {
@@ -211,7 +213,9 @@ public record Client(Database database, History history, RandomGenerator random)
       } else if (e.code() == ErrorCode.ALREADY_APPLIED) {
         history.foundApplied().add(write.number());
       } else if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {
-        requireExcusable(e, write);
+        if (!isTooEarly(e)) {
+          requireExcusable(e, write);
+        }
         // Under a key, the other copy may commit.
         if (options.metadata().isEmpty()) {
           history.denied().put(write.number(), e.code() + ": " + e.getMessage());
@@ -219,6 +223,19 @@ public record Client(Database database, History history, RandomGenerator random)
       }
       return false;
     }
+  }
+
+  private TransactionOptions withIsolationOf(Write write, TransactionOptions options) {
+    Map<String, @Nullable Object> metadata = new HashMap<>(options.metadata());
+    if (history.isSerializable(write)) {
+      metadata.put(Isolation.SETTING, "serializable");
+    }
+    return new TransactionOptions(false, options.timeoutMillis(), metadata);
+  }
+
+  /** Whether a serializable write was refused, since the upgrade was not finished. */
+  static boolean isTooEarly(KeystoneException failure) {
+    return Objects.equals(failure.getMessage(), Isolation.needsUpgrade().getMessage());
   }
 
   private boolean ask(List<Question> questions) {

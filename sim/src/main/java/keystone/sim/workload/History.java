@@ -23,6 +23,7 @@ public final class History {
   private long runs;
   private long newestVersionSeen;
   private long claims;
+  private boolean serializesSome;
 
   /** The rows, as sorted text, that a question got at a version. */
   public record Answer(Question question, long version, List<String> rows) {}
@@ -67,6 +68,15 @@ public final class History {
   /** The writes of which a repeat was told that they had been applied. */
   public Set<Long> foundApplied() {
     return foundApplied;
+  }
+
+  /** From now on every second write is serializable. */
+  public void serializeSome() {
+    serializesSome = true;
+  }
+
+  boolean isSerializable(Write write) {
+    return serializesSome && write.number() % 2 == 0;
   }
 
   long nextRun() {

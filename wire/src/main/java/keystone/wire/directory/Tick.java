@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicated where the logs that hold its work's prepares and outcomes have reached (P7)
  * @param failedJobs about once a second, a sentence for each background job that has failed
  * @param deadline that of the latest reply, after which the work is ignored
+ * @param certificates those of the work's serializable commits, from {@link Level#THIRD} on
  */
 public record Tick(
     Witness witness,
@@ -44,7 +45,8 @@ public record Tick(
     LogEnds replicated,
     List<String> failedJobs,
     WorkDeadline deadline,
-    SessionWork work)
+    SessionWork work,
+    List<Certificate> certificates)
     implements Message {
   public static final int TAG = 1;
 
@@ -82,7 +84,8 @@ public record Tick(
         LogEnds.readPacked(in),
         in.readList(ByteReader::readString),
         WorkDeadline.read(in),
-        SessionWork.read(in));
+        SessionWork.read(in),
+        in.has(Level.THIRD) ? in.readList(Certificate::read) : List.of());
   }
 
   @Override
@@ -107,5 +110,10 @@ public record Tick(
     out.writeList(failedJobs, (job, to) -> to.writeString(job));
     deadline.write(out);
     work.write(out);
+    if (out.has(Level.THIRD)) {
+      out.writeList(certificates, Certificate::write);
+    } else if (!certificates.isEmpty()) {
+      throw new IllegalStateException("a commit would go without its certificate");
+    }
   }
 }

@@ -1,0 +1,166 @@
+package keystone.proxy.commit;
+
+import static keystone.model.read.ReadSpec.ANY_LABEL;
+import static keystone.proxy.commit.ConflictKeys.ADDED_WITH;
+import static keystone.proxy.commit.ConflictKeys.BULK;
+import static keystone.proxy.commit.ConflictKeys.CREATED_WITH;
+import static keystone.proxy.commit.ConflictKeys.CREATION;
+import static keystone.proxy.commit.ConflictKeys.DELETION;
+import static keystone.proxy.commit.ConflictKeys.EDGES;
+import static keystone.proxy.commit.ConflictKeys.EXISTENCE;
+import static keystone.proxy.commit.ConflictKeys.LABEL;
+import static keystone.proxy.commit.ConflictKeys.PAIR;
+import static keystone.proxy.commit.ConflictKeys.REVISION;
+import static keystone.proxy.commit.ConflictKeys.ROW;
+import static keystone.proxy.commit.ConflictKeys.SET;
+import static keystone.proxy.commit.ConflictKeys.SET_TO;
+import static keystone.proxy.commit.ConflictKeys.TYPE;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import keystone.model.Direction;
+import keystone.model.PropertyMap;
+import keystone.model.TransactionId;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.change.Change;
+import keystone.model.read.ReadSpec;
+import keystone.proxy.retry.Conflict;
+import keystone.wire.directory.Certificate;
+
+/** What a serializable commit has read and writes, on the way to its {@link Certificate} (W51). */
+public final class Certification {
+  /** Of reads, and of writes. A certificate then takes up to 32 KiB of a tick. */
+  private static final int MOST_KEYS = 2_048;
+
+  private final KeySet reads = new KeySet();
+  private final KeySet writes = new KeySet();
+  private int names = Certificate.ANY_NAMES;
+
+  /** An empty one, to which a group adds those of its statements. */
+  public Certification() {}
+
+  /** For a blind transaction, all of whose reads its primaries check. */
+  public Certification(List<Change> changes) {
+    changes.forEach(this::addWrite);
+  }
+
+  /** Takes the catalog of the snapshot that was read. */
+  public Certification(List<Change> changes, KeySet read, Catalog catalog) {
+    this(changes);
+    names = Certificate.namesIn(catalog);
+    reads.addAll(read);
+    changes.forEach(this::dropHeldRead);
+  }
+
+  /** Takes one of the same snapshot. */
+  public void add(Certification other) {
+    reads.addAll(other.reads);
+    writes.addAll(other.writes);
+    names = Math.max(names, other.names);
+  }
+
+  /** Something that it both reads and writes, for which it and its likes had better queue. */
+  public long element() {
+    boolean isNarrow = reads.fits(MOST_KEYS);
+    return (isNarrow ? reads.narrow : reads.wide)
+        .longStream()
+        .filter(key -> writes.narrow.contains(key) || writes.wide.contains(key))
+        .min()
+        .orElse(Conflict.NO_ELEMENT);
+  }
+
+  Certificate toCertificate(TransactionId id, long version) {
+    LongArrayList read = new LongArrayList();
+    if (!reads.fits(MOST_KEYS)) {
+      read.addAll(reads.wide);
+    } else if (!reads.narrow.isEmpty()) {
+      read.addAll(reads.narrow);
+      reads.wide.forEach(key -> read.add(BULK.of(key)));
+    }
+    LongArrayList written = new LongArrayList(writes.wide);
+    if (writes.fits(MOST_KEYS)) {
+      written.addAll(writes.narrow);
+    } else {
+      writes.wide.forEach(key -> written.add(BULK.of(key)));
+    }
+    return new Certificate(
+        id.sequence(), version, names, read.toLongArray(), written.toLongArray());
+  }
+
+  /** A hold keeps out every rival, from the snapshot to the commit. */
+  private void dropHeldRead(Change change) {
+    boolean holdsRow =
+        change instanceof Change.PutVertex
+            || change instanceof Change.DeleteVertex
+            || (change instanceof Change.PatchVertex patch && !patch.shared());
+    if (holdsRow) {
+      reads.narrow.remove(ROW.of(change.vertex().hash()));
+    }
+    if (holdsRow || change instanceof Change.EdgeChange) {
+      reads.narrow.remove(EXISTENCE.of(change.vertex().hash()));
+    }
+  }
+
+  private void addWrite(Change change) {
+    switch (change) {
+      case Change.PutVertex(VertexId vertex, PropertyMap row) -> {
+        addExistence(vertex, CREATION);
+        addValues(CREATED_WITH, row);
+      }
+      case Change.DeleteVertex(VertexId vertex) -> addExistence(vertex, DELETION);
+      case Change.PatchVertex(VertexId vertex, PropertyMap patch, _) -> {
+        for (int i = 0; i < patch.size(); i++) {
+          addRow(vertex);
+          writes.add(SET.of(patch.keyAt(i)));
+        }
+        addValues(SET_TO, patch);
+      }
+      case Change.EdgeChange half -> addHalf(half);
+      case Change.HoldPair _, Change.HoldName _, Change.Capture _ -> {}
+      case Change.AttachSegment _ -> throw new IllegalArgumentException("an import has no keys");
+    }
+  }
+
+  private void addExistence(VertexId vertex, ConflictKeys event) {
+    addRow(vertex);
+    writes.add(EXISTENCE.of(vertex.hash()));
+    writes.add(event.of(vertex.label()));
+    if (ReadSpec.covers(ANY_LABEL, vertex.label())) {
+      writes.add(event.of(ANY_LABEL));
+    }
+  }
+
+  private void addRow(VertexId vertex) {
+    writes.add(ROW.of(vertex.hash()));
+    writes.addWide(LABEL.of(vertex.label()));
+    if (ReadSpec.covers(ANY_LABEL, vertex.label())) {
+      writes.addWide(LABEL.of(ANY_LABEL));
+    }
+  }
+
+  private void addHalf(Change.EdgeChange half) {
+    long vertex = half.vertex().hash();
+    writes.add(EDGES.of(vertex));
+    writes.add(ConflictKeys.listOf(half.direction()).of(vertex, half.type()));
+    if (half.direction() == Direction.OUT) {
+      writes.add(PAIR.of(vertex + half.far().hash()));
+      writes.addWide(TYPE.of(half.type()));
+      writes.addWide(TYPE.of(ANY_LABEL));
+      if (half instanceof Change.AddEdge added) {
+        addValues(ADDED_WITH, added.properties());
+      } else {
+        writes.add(REVISION.of(half.type()));
+      }
+    }
+  }
+
+  private void addValues(ConflictKeys event, PropertyMap row) {
+    for (int i = 0; i < row.size(); i++) {
+      Object value = row.valueAt(i);
+      if (value != null) {
+        writes.add(event.ofValue(row.keyAt(i), value));
+      }
+    }
+  }
+}
