@@ -306,6 +306,9 @@ public final class Main implements Callable<Integer> {
         if (catalog) {
           workload.startParcels();
         }
+        if (later == null) {
+          workload.startDuties();
+        }
         underLoad.run(proxies, workload, Instant.now().plusSeconds(seconds));
       } finally {
         workload.stop();

@@ -75,29 +75,47 @@ abstract class WorkloadCommand implements Callable<Integer> {
             "Send the load as a user who may touch only the workload's part of the graph.")
     boolean limited;
 
+    @Option(
+        names = "--isolation",
+        paramLabel = "NAME",
+        description = "Send the load as a user whose isolation is serializable, or snapshot.")
+    @Nullable String isolation;
+
     Churning() {
       super(WorkloadName.RECENT);
     }
 
+    private boolean hasUsers() {
+      return limited || isolation != null;
+    }
+
     @Override
     Login administrator() {
-      return limited ? LimitedUser.ADMIN : super.administrator();
+      return hasUsers() ? LimitedUser.ADMIN : super.administrator();
     }
 
     @Override
     void prepare() {
-      if (limited && !servers.attach.isEmpty()) {
-        throw new IllegalArgumentException("--limited needs a local Keystone cluster");
+      if (hasUsers() && !servers.attach.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--limited and --isolation need a local Keystone cluster");
       }
       churn.prepare(servers, tiers);
     }
 
     @Override
     void connect(BoltTarget cluster, Runner runner) throws IOException {
-      if (limited) {
-        runner.use(
-            cluster.endpoint(
-                Product.KEYSTONE.statements().all(), List.of(LimitedUser.enrol(cluster))));
+      if (hasUsers()) {
+        Login enrolled = LimitedUser.enrol(cluster);
+        Login user = limited ? enrolled : LimitedUser.ADMIN;
+        if (isolation != null) {
+          cluster
+              .client(LimitedUser.ADMIN)
+              .run(
+                  "CALL keystone.setUser('%s', {isolation: '%s'})"
+                      .formatted(user.user(), isolation));
+        }
+        runner.use(cluster.endpoint(Product.KEYSTONE.statements().all(), List.of(user)));
       }
       if (noExpiry) {
         return;

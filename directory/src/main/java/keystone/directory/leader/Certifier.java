@@ -35,6 +35,8 @@ final class Certifier {
   /** Null until a serializable transaction has committed. */
   private @Nullable WrittenKeys written;
 
+  private long appliedTicks;
+
   /** Make it when all earlier leaders' entries have been applied. */
   Certifier(DirectoryState state, Rounds rounds) {
     this.state = state;
@@ -62,10 +64,11 @@ final class Certifier {
       }
     }
     proposed.add(writes);
+    long ticks = appliedTicks + proposed.size();
     rounds.afterNext(succeeded -> {
       // An entry that has failed may still be applied, though only before the next that succeeds.
       if (succeeded) {
-        appliedThrough(writes);
+        appliedThrough(ticks);
       }
     });
     return refused.isEmpty() ? work : without(SequenceSet.of(refused.toLongArray()), work);
@@ -88,12 +91,11 @@ final class Certifier {
     return Math.max(firstVersion, written == null ? 0 : written.lastWritten(key));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void appliedThrough(LongArrayList last) {
+  /** Entries are applied in order, but their rounds may end in another. */
+  private void appliedThrough(long ticks) {
     written = written == null ? new WrittenKeys(REMEMBERED_KEYS) : written;
-    LongArrayList writes;
-    do {
-      writes = proposed.remove();
+    for (; appliedTicks < ticks; appliedTicks++) {
+      LongArrayList writes = proposed.remove();
       for (int i = 0; i < writes.size(); i++) {
         long key = writes.getLong(i);
         written.put(key, state.version());
@@ -101,7 +103,7 @@ final class Certifier {
           proposedKeys.remove(key);
         }
       }
-    } while (writes != last);
+    }
   }
 
   private static SessionWork without(SequenceSet refused, SessionWork work) {

@@ -11,6 +11,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.CatalogLock;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.records.StagedDelete;
+import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.result.Counter;
 import keystone.runtime.Fiber;
 import keystone.wire.directory.SessionCommand;
@@ -150,6 +151,22 @@ final class ClosedVertexTest {
                     + "MATCH (s)<-[e]-() WITH e ORDER BY id(e) DESC LIMIT 1 DELETE e RETURN count(*)"))
         .isEqualTo("[0]");
     cluster.await(delete);
+  }
+
+  @Test
+  void aSerializableTransactionIsRefusedItsStages() {
+    var options =
+        new TransactionOptions(
+            false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("isolation", "serializable"));
+    var delete =
+        cluster.start(
+            0,
+            options,
+            transaction -> CalmCluster.autoCommit(transaction, SHOP + "DETACH DELETE s", Map.of()));
+
+    assertThatThrownBy(() -> cluster.await(delete))
+        .hasMessageContaining("A serializable transaction cannot delete a vertex");
+    assertThat(cluster.run(0, SHOP + "RETURN COUNT { (s)--() }")).isEqualTo("[" + EDGES + "]");
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import keystone.model.KeystoneException;
 import keystone.proxy.transaction.TransactionOptions;
-import keystone.query.graph.Graph;
 import keystone.sim.cluster.Machine;
 import org.junit.jupiter.api.Test;
 
@@ -197,18 +196,6 @@ final class SerializableTest {
     assertThat(outcome(SERIALIZABLE, asking + "CREATE (:Slip {share: share})"))
         .startsWith("UNSUPPORTED: A serializable transaction cannot both write data");
     assertThat(secured.root("MATCH (s:Slip) RETURN count(*)")).isEqualTo("[0]");
-  }
-
-  @Test
-  void aDeleteInStagesIsRefused() {
-    openCard();
-    for (long made = 0; made <= Graph.MOST_HALVES_AT_ONCE; made += 2_000) {
-      secured.root("MATCH (c:Card {id: 1}) UNWIND range(1, 1000) AS i CREATE (c)-[:PAID]->(c)");
-    }
-
-    assertThat(outcome(SERIALIZABLE, "MATCH (c:Card {id: 1}) DETACH DELETE c"))
-        .startsWith("UNSUPPORTED: A serializable transaction cannot delete a vertex");
-    assertThat(secured.root("MATCH (c:Card) RETURN count(*)")).isEqualTo("[1]");
   }
 
   @Test

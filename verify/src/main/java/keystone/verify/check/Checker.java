@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import keystone.verify.check.GroupHistory.Floor;
 import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
+import keystone.verify.record.Duty;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Event.Reply;
@@ -47,6 +48,7 @@ public final class Checker implements Consumer<Event> {
   private final LeaseCheck leases;
   private final BadgeCheck badges;
   private final ParcelCheck parcels;
+  private final DutyCheck duties;
   private final ServiceCheck service;
   private final Map<Long, Open> open = new HashMap<>();
   private final Map<Integer, GroupHistory> live = new HashMap<>();
@@ -63,6 +65,7 @@ public final class Checker implements Consumer<Event> {
     this.leases = new LeaseCheck(verdict);
     this.badges = new BadgeCheck(verdict);
     this.parcels = new ParcelCheck(verdict);
+    this.duties = new DutyCheck(verdict);
     this.gauges = new GaugeCheck(verdict);
     this.service = new ServiceCheck(verdict);
   }
@@ -179,6 +182,7 @@ public final class Checker implements Consumer<Event> {
       case Operation.OnLeases onLeases -> leases.ended(onLeases, reply);
       case Badge badge -> badges.ended(badge, reply);
       case Parcel parcel -> parcels.ended(parcel, reply, request.listed());
+      case Duty duty -> duties.ended(duty, reply);
       case Operation.Schema _, Operation.OpenLot _ -> {}
     }
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
+import keystone.verify.record.Duty;
 import keystone.verify.record.Event;
 import keystone.verify.record.Operation;
 import keystone.verify.record.Parcel;
@@ -30,7 +31,8 @@ final class ServiceCheck {
   private record Subject(Kind kind, long number) {
     enum Kind {
       GROUP,
-      DESK
+      DESK,
+      SHIFT
     }
   }
 
@@ -146,6 +148,7 @@ final class ServiceCheck {
       case Write write -> new Subject(Subject.Kind.GROUP, write.group());
       case Operation.Repeat repeat -> subjectOf(repeat.write());
       case Claim claim -> new Subject(Subject.Kind.DESK, claim.book() % Claim.DESKS);
+      case Duty.AddDuty add -> new Subject(Subject.Kind.SHIFT, add.shift());
       default -> null;
     };
   }
@@ -156,6 +159,7 @@ final class ServiceCheck {
       case Write write ->
           write.mode() != Write.Mode.AUTO_COMMIT && write.mode() != Write.Mode.KEYED;
       case Claim claim -> claim.order() != Claim.Order.ONE_STATEMENT;
+      case Duty.AddDuty add -> add.inSteps();
       default -> false;
     };
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
+import keystone.verify.record.Duty;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Event.Step;
@@ -59,6 +60,7 @@ final class Exchange {
         case Claim claim -> claim(session, claim);
         case Badge badge -> onBadges(session, badge);
         case Parcel parcel -> onParcels(session, parcel);
+        case Duty duty -> onDuties(session, duty);
         case Operation.Repeat repeat -> write(session, repeat.write());
         case Operation.Read read -> read(session, read);
         case Operation.Turn turn -> {
@@ -211,6 +213,22 @@ final class Exchange {
     }
   }
 
+  private void onDuties(Session session, Duty operation) {
+    parameters.putAll(Roster.parameters(operation));
+    config = TransactionConfig.builder().withMetadata(Map.of("isolation", "serializable")).build();
+    switch (operation) {
+      case Duty.InspectShift _ -> results.put(Step.SAW, autoCommit(session, Roster.INSPECT));
+      case Duty.AddDuty add when add.inSteps() ->
+          explicit(
+              session,
+              tx -> {
+                parameters.put("saw", rows(tx, Roster.listing(add) + " RETURN saw").getFirst());
+                rows(tx, "WITH $saw AS saw" + Roster.adding(add));
+              });
+      case Duty.AddDuty add -> autoCommit(session, Roster.listing(add) + Roster.adding(add));
+    }
+  }
+
   private void onLot(Session session, int lot, String statement) {
     parameters.put("lot", lot);
     autoCommit(session, statement);
@@ -302,7 +320,7 @@ final class Exchange {
   }
 
   private void explicit(Session session, Consumer<Transaction> work) {
-    try (Transaction tx = session.beginTransaction()) {
+    try (Transaction tx = session.beginTransaction(config)) {
       work.accept(tx);
       askedToCommit = true;
       tx.commit();

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import keystone.verify.record.Duty;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Operation;
@@ -32,6 +34,7 @@ public final class Workload {
   private static final Duration BETWEEN_LEASES = Duration.ofMillis(50);
   private static final Duration BETWEEN_CLAIMS = Duration.ofMillis(80);
   private static final Duration BETWEEN_REFORMS = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_DUTIES = Duration.ofMillis(250);
   private static final int SENDERS = 4;
   private static final int CLAIMANTS_PER_PROXY = 2;
   private static final int WRITES_FOR_PROGRESS = 5;
@@ -51,6 +54,7 @@ public final class Workload {
   private final Warehouse warehouse;
   private final BadgeOffice badges;
   private final PostOffice post;
+  private final Roster roster;
   private final int clients;
   private final AtomicLongArray acknowledged;
   private final List<Thread> threads = new ArrayList<>();
@@ -65,6 +69,7 @@ public final class Workload {
     this.warehouse = new Warehouse(proxies, seed);
     this.badges = new BadgeOffice(proxies, seed);
     this.post = new PostOffice(seed);
+    this.roster = new Roster(seed);
     this.clients = clients;
     this.acknowledged = new AtomicLongArray(clients);
   }
@@ -142,6 +147,23 @@ public final class Workload {
     spawn(() -> repeat(proxies.count() - 1, post::nextTrace, BETWEEN_READINGS));
   }
 
+  /** Adds serializable transactions, which need every process to be of this release. */
+  public void startDuties() {
+    proxies.setUp(Roster.SET_UP);
+    for (int i = 0; i < SENDERS; i++) {
+      int proxy = i % proxies.count();
+      spawn(() -> repeat(proxy, () -> onTheBeat(roster.nextDuty()), Duration.ZERO));
+    }
+    spawn(() -> repeat(0, roster::nextInspection, BETWEEN_CLAIMS));
+  }
+
+  /** Holds it back until all such clients go together. */
+  private static Operation onTheBeat(Operation operation) {
+    long gapNanos = BETWEEN_DUTIES.toNanos();
+    LockSupport.parkNanos(gapNanos - Math.floorMod(System.nanoTime(), gapNanos));
+    return operation;
+  }
+
   /** Imports until the load stops, and after that until one has worked. */
   public void startImports(Proxies.Imports imports) {
     spawn(() -> {
@@ -205,6 +227,11 @@ public final class Workload {
       counted = counted && insist(new Operation.Stock(List.of(lot)), patience);
     }
     recorder.observe(Promise.COVERAGE, counted, "the last stocktaking");
+    boolean inspected = true;
+    for (int shift = 0; shift < roster.shifts(); shift++) {
+      inspected = inspected && insist(new Duty.InspectShift(shift), patience);
+    }
+    recorder.observe(Promise.COVERAGE, inspected, "the last inspection of the rotas");
     recorder.observe(Promise.COVERAGE, insist(new Operation.Census(), patience), "the last census");
   }
 

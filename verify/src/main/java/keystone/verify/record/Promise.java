@@ -10,6 +10,7 @@ public enum Promise {
   IDEMPOTENT("a write repeated under its idempotency key does not apply again"),
   ATOMIC("vertices show exactly the writes of the snapshot"),
   NO_LOST_UPDATE("no two writes change the same version of a vertex or edge"),
+  SERIALIZABLE("serializable transactions have no cycle of dependencies"),
   BOTH_HALVES("an edge shows in both directions or neither, with the same properties"),
   EXACT_EDGES("no edge is dropped, doubled, or shown after its deletion"),
   NO_GHOST("a deleted vertex leaves no edge"),
