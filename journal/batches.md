@@ -158,6 +158,8 @@ their plans and parameters. Try one group for each loop first. If turns are unfa
 
 ## Serializable transactions
 
+[What was built](serializable.md) has no guards.
+
 They need no phase. They are a fourth `ReadSource`, which turns each `AttemptReads.Resolved` into entries of a read set: rows, lists of edges, index
 ranges and scans. Those who do not ask never make it. Such an attempt does not move (I5), unless that source is made to wrap `MovableReads`.
 

@@ -182,7 +182,7 @@ public final class Attempt implements Graph {
 
   /** Call it before the first read. */
   public void makeSerializable() {
-    serializable = new SerializableRun();
+    serializable = new SerializableRun(this::charge);
   }
 
   /** What the directory must check before these changes commit, if anything (W50). */
@@ -365,8 +365,10 @@ public final class Attempt implements Graph {
       return Read.of(null);
     }
     hasReadOnlyRows &= planned instanceof ReadSpec.Fetch;
-    Read read = source.open(planned, input, overlay, guess);
-    return serializable == null ? read : serializable.reads.note(planned, input, catalog(), read);
+    return serializable == null
+        ? source.open(planned, input, overlay, guess)
+        : serializable.reads.note(
+            planned, input, catalog(), () -> source.open(planned, input, overlay, guess));
   }
 
   @Override

@@ -20,6 +20,8 @@ import static keystone.proxy.commit.ConflictKeys.TYPE;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
@@ -41,19 +43,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadKeys {
   final KeySet keys = new KeySet();
+  private final LongConsumer memory;
+  private long chargedBytes;
 
-  /** Returns the read to use in its place. */
-  Read note(ReadSpec spec, ReadInput input, Catalog catalog, Read read) {
+  /** Charges the memory for its keys, each time that a read begins. */
+  ReadKeys(LongConsumer memory) {
+    this.memory = memory;
+  }
+
+  /** Notes a read, and then opens it. */
+  Read note(ReadSpec spec, ReadInput input, Catalog catalog, Supplier<Read> open) {
+    memory.accept(keys.sizeBytes() - chargedBytes);
+    chargedBytes = keys.sizeBytes();
     switch (spec) {
       case ReadSpec.Fetch fetch ->
           noteRows(fetch.testsOnlyExistence() ? EXISTENCE : ROW, input.vertices());
       case ReadSpec.Expand hop -> noteLists(hop, input);
       case ReadSpec.EdgeScan scan -> noteEdges(scan, catalog);
       case ReadSpec.Scan scan -> {
-        return noteVertices(scan, catalog, read);
+        return noteVertices(scan, catalog, open.get());
       }
     }
-    return read;
+    return open.get();
   }
 
   private void noteRows(ConflictKeys aspect, VertexColumn vertices) {

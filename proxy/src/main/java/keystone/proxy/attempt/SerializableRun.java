@@ -1,6 +1,7 @@
 package keystone.proxy.attempt;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -12,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a serializable attempt keeps for its certificate, and what it may not do (W53). */
 final class SerializableRun {
-  final ReadKeys reads = new ReadKeys();
+  final ReadKeys reads;
   private boolean hasAskedManagement;
+
+  SerializableRun(LongConsumer memory) {
+    reads = new ReadKeys(memory);
+  }
 
   /** No key names what such a call reads, or what it changes. */
   void noteManagement() {

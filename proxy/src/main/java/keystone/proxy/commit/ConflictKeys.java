@@ -9,7 +9,7 @@ import keystone.model.value.ValueHash;
  * The hashes by which serializable transactions name what they read and write (W51). A write has a
  * key in common with every read whose answer it may change. Where a label or a type is taken,
  * {@link ReadSpec#ANY_LABEL} stands for all. Proxies of two builds must agree on these, so they are
- * part of the format.
+ * part of the format: add a constant only at the end, and at a new level.
  */
 public enum ConflictKeys {
   /** A vertex, by its hash, is created or deleted. */

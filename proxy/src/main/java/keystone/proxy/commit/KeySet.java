@@ -28,10 +28,17 @@ public final class KeySet {
     wide.add(key);
   }
 
+  /** A hash table is about half full. */
+  public long sizeBytes() {
+    return 2L * Long.BYTES * (narrow.size() + wide.size());
+  }
+
   void addAll(KeySet other) {
-    other.narrow.forEach(this::add);
+    hasLostSome |= other.hasLostSome || narrow.size() + other.narrow.size() > MOST_KEPT;
+    if (!hasLostSome) {
+      narrow.addAll(other.narrow);
+    }
     wide.addAll(other.wide);
-    hasLostSome |= other.hasLostSome;
   }
 
   /** Whether the narrow keys are all here, and no more than this. */

@@ -1,0 +1,53 @@
+# Serializable transactions
+
+## The problem
+
+Sixteen concurrent debits each summed a card's payments, and spent 960 against a limit of 100. New edges never conflict, so snapshot isolation
+let all commit. `SET c._lock = null` prevents it, but only if every writer remembers it. Those who do not ask for more were to pay nothing,
+and `churn` was to cost at most 1.3 times the CPU when all of it asks.
+
+## What was compared
+
+Only the last was built. The others were worked through on paper.
+
+| Design | For | Against |
+|---|---|---|
+| W11's read set, for every read | It exists | It is checked once. Two transactions can each pass before the other's write arrives |
+| [Logged guards at the primaries](batches.md#serializable-transactions) | Commits are in serial order. No central part. It could hold against every writer | A new kind of change in the log, the memory table, the summaries of flushes and the archive. Each partition that was read becomes a participant, so a lookup by value writes to all 16,384 |
+| Prepare, then read everything again and refuse on a pending write, as FaRM and Silo do | Logs nothing, is exact for any read (I5 has the digests), and any in-sync copy at a version after the prepare will do, so failover is free | **Readers see no serial order.** See below. Every read is made twice, in two more trips. Rivals that have both prepared both lose |
+| The same, and the check leaves an unlogged guard | Mends the order | A failover loses the guards, so the directory must check each read partition's term at the commit. Nodes need predicates |
+| **The directory's leader compares hashes of reads and writes**, as in Omid's write-snapshot isolation and FoundationDB's resolver | Commits are in serial order. No trip, no log record and no work on a node is added. The first to commit wins, so one always does. W11, W12 and groups work unchanged | Ranges and searches are known only by their label. It protects only from serializable writers. It adds to the leader's work |
+
+**Why checking after the prepare is not enough here.** T1 reads x, prepares y, and finds x unchanged. T2 then writes x, and its tick
+reaches the directory first. T1 precedes T2 in any serial order, yet a snapshot between the two commits has T2 and not T1. FaRM and Silo
+escape this since their readers are validated too, or read an older epoch. Here a reader would have to start again whenever it met a checked
+transaction's pending write, and a report over a busy ledger would never end. That design was the first guess, and was dropped for this.
+
+## Choices within it
+
+| Choice | Why |
+|---|---|
+| The leader decides before it proposes, and not the state machine | The keys would otherwise be in the log and in every snapshot. A new leader refuses what was read before it, which costs one replay |
+| A refusal only removes the id from the work | The proxy already treats a commit without a decision as aborted. No reply changes |
+| A table of eight-way buckets, in which a missing key counts as its bucket's oldest | A queue of the latest 262,144 keys would last 2 s under `churn`, since common keys repeat in it. One version for each hash slot would refuse about one in eight transactions of 100 reads. Both figures are derived |
+| Keys for values do not name the label | A scan by a second label has no label to name, so every write would need each key twice |
+| The count of names stands for all reads of unknown names | Those ask no node, and the planner has several ways to skip them. A transaction that makes a name is therefore replayed once |
+| The loser is replayed, and does not move (I5) | Reading again takes about as long as running again |
+| A scan with an equality has one key for creations, of the test that is likely to be narrowest | A new row must pass all tests, so any one is sound. `sum(p.amount)` over one card's payments then ignores other cards' new ones |
+
+## Found on the way
+
+- The leader's rounds can end in another order than their entries were applied. Two of the first 36 seeds crashed on that assumption.
+- A follower that forwards a tick (T9) encodes it again at its own level, which can lag at a finalize. It now drops such a tick. This was seen by reading.
+
+## Measured
+
+FIGURES
+
+## Left out
+
+- **Ranges.** A writer that has read a range loses to any serializable creation in that label, and can starve. The leader could keep ordered
+  values for indexed properties, or a starved transaction could lock the labels that it reads, as I4 does for those that it writes.
+- **Filters on edges.** A sum of today's payments loses to any new payment of that card.
+- **One leader.** A new edge with three properties has about ten keys. At 300,000 serializable writes a second that is three million a
+  second on one thread, which is likely too many. Keys could be split among the directory's loops by hash.
