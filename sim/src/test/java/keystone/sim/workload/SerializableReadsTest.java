@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,7 @@ final class SerializableReadsTest {
 
   private static final String MARK = "MATCH (m:Mark {id: 0}) SET m.n = m.n + 1";
 
-  private final CalmCluster cluster = new CalmCluster(2);
+  private final CalmCluster cluster = new CalmCluster(2, NodeSettings.withMemory(64 << 20));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -137,7 +138,7 @@ final class SerializableReadsTest {
   @Test
   void writesElsewhereCauseNoReplay() {
     declare(true);
-    OpenTransaction open = new OpenTransaction(cluster, 1, Identity.ANONYMOUS, SERIALIZABLE);
+    OpenTransaction open = begin();
     open.run("MATCH (c:Card {id: 1})-[p:PAID]->() RETURN c.cap, sum(p.amount)");
     open.run("MATCH (c:Card {owner: 'ann'}) RETURN c.id, c.cap");
     open.run("MATCH ()-[p:PAID {ref: 'x'}]->() RETURN sum(p.amount)");
@@ -167,7 +168,7 @@ final class SerializableReadsTest {
     List<OpenTransaction> open = new ArrayList<>();
     List<String> before = new ArrayList<>();
     for (String read : reads) {
-      open.add(new OpenTransaction(cluster, 1, Identity.ANONYMOUS, SERIALIZABLE));
+      open.add(begin());
       before.add(sorted(open.getLast().run(read)));
     }
     write(write);
@@ -186,6 +187,15 @@ final class SerializableReadsTest {
     cluster.run(0, "MATCH (n) WHERE NOT n:Mark DETACH DELETE n");
     cluster.run(0, GRAPH);
     return changed;
+  }
+
+  /**
+   * A first statement may start early, and would then be rechecked without any certificate (T7).
+   */
+  private OpenTransaction begin() {
+    OpenTransaction open = new OpenTransaction(cluster, 1, Identity.ANONYMOUS, SERIALIZABLE);
+    open.run("RETURN 1");
+    return open;
   }
 
   private void write(String statement) {

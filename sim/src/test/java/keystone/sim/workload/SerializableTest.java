@@ -255,7 +255,10 @@ final class SerializableTest {
   }
 
   private OpenTransaction begin(String user, Map<String, String> metadata) {
-    return new OpenTransaction(cluster, 1, cluster.identityOf(user), optionsOf(metadata));
+    var open = new OpenTransaction(cluster, 1, cluster.identityOf(user), optionsOf(metadata));
+    // A first statement may start early, and would then be rechecked without any certificate (T7).
+    open.run("RETURN 1");
+    return open;
   }
 
   private static TransactionOptions optionsOf(Map<String, String> metadata) {
