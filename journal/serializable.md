@@ -31,13 +31,16 @@ transaction's pending write, and a report over a busy ledger would never end. Th
 | A refusal only removes the id from the work | The proxy already treats a commit without a decision as aborted. No reply changes |
 | A table of eight-way buckets, in which a missing key counts as its bucket's oldest | A queue of the latest 262,144 keys would last 2 s under `churn`, since common keys repeat in it. One version for each hash slot would refuse about one in eight transactions of 100 reads. Both figures are derived |
 | Keys for values do not name the label | A scan by a second label has no label to name, so every write would need each key twice |
-| The count of names stands for all reads of unknown names | Those ask no node, and the planner has several ways to skip them. A transaction that makes a name is therefore replayed once |
+| Any new name refuses all that is under way and not blind | Those ask no node, and the planner has several ways to skip them. A transaction that makes a name is therefore replayed once |
 | The loser is replayed, and does not move (I5) | Reading again takes about as long as running again |
 | A scan with an equality has one key for creations, of the test that is likely to be narrowest | A new row must pass all tests, so any one is sound. `sum(p.amount)` over one card's payments then ignores other cards' new ones |
 
 ## Found on the way
 
 - The leader's rounds can end in another order than their entries were applied. Two of the first 36 seeds crashed on that assumption.
+- At first only a blind commit could pass a fence (C5), which seemed a cheap way to notice a new key of a label. `verify --catalog` raises the
+  fence twelve times a second, and starved a statement for its whole 20 s. The leader now notes just the changes that can alter a read's keys.
+- Some tests passed under broken variants, since an early read's recheck (T7), or a flush, replayed the transaction anyway.
 - A follower that forwards a tick (T9) encodes it again at its own level, which can lag at a finalize. It now drops such a tick. This was seen by reading.
 
 ## Measured

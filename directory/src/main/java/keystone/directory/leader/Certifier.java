@@ -8,8 +8,11 @@ import java.util.List;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.SessionTable;
 import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
 import keystone.wire.directory.Certificate;
 import keystone.wire.directory.SequenceSet;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +39,27 @@ final class Certifier {
   private @Nullable WrittenKeys written;
 
   private long appliedTicks;
+  private Catalog catalog;
+
+  /** The version of the catalog's latest change that can alter the keys of a read. */
+  private long rekeyedAt;
 
   /** Make it when all earlier leaders' entries have been applied. */
   Certifier(DirectoryState state, Rounds rounds) {
     this.state = state;
     this.rounds = rounds;
     this.firstVersion = state.version();
+    this.catalog = state.image().catalog();
+    this.rekeyedAt = firstVersion;
+  }
+
+  /** An entry has been applied. */
+  void applied() {
+    Catalog latest = state.image().catalog();
+    if (latest.version() != catalog.version()) {
+      rekeyedAt = keyingOf(latest).equals(keyingOf(catalog)) ? rekeyedAt : state.version();
+      catalog = latest;
+    }
   }
 
   /** Returns the work without the commits that it refuses. The caller must propose that at once. */
@@ -54,7 +72,7 @@ final class Certifier {
     for (Certificate certificate : certificates) {
       long fate = state.sessions().fate(new TransactionId(session, certificate.sequence()));
       // Refusing a repeat leaves the first decision as it is.
-      if (fate == SessionTable.OPEN && holds(certificate)) {
+      if (fate == SessionTable.OPEN && mayPassFence(certificate, work) && holds(certificate)) {
         for (long key : certificate.writes()) {
           writes.add(key);
           proposedKeys.addTo(key, 1);
@@ -74,9 +92,22 @@ final class Certifier {
     return refused.isEmpty() ? work : without(SequenceSet.of(refused.toLongArray()), work);
   }
 
+  /** The writes of one that is sure to be declined would count against its own next try (C5). */
+  private boolean mayPassFence(Certificate certificate, SessionWork work) {
+    long sequence = certificate.sequence();
+    for (SessionWork.Commits commits : work.commits()) {
+      if (commits.fenceVersion() == catalog.fenceVersion()
+          && commits.sequences().contains(sequence)) {
+        return true;
+      }
+    }
+    return work.commands().stream()
+        .anyMatch(command ->
+            command instanceof SessionCommand.PassFences pass && pass.id().sequence() == sequence);
+  }
+
   private boolean holds(Certificate certificate) {
-    if (certificate.names() != Certificate.ANY_NAMES
-        && certificate.names() != Certificate.namesIn(state.image().catalog())) {
+    if (!certificate.isBlind() && rekeyedAt > certificate.version()) {
       return false;
     }
     for (long key : certificate.reads()) {
@@ -111,6 +142,21 @@ final class Certifier {
     for (SessionWork.Commits commits : work.commits()) {
       left.add(new SessionWork.Commits(commits.fenceVersion(), commits.sequences().minus(refused)));
     }
-    return new SessionWork(left, work.finished(), work.firstCommand(), work.commands());
+    List<SessionCommand> commands = new ArrayList<>(work.commands());
+    commands.replaceAll(command ->
+        command instanceof SessionCommand.PassFences pass && refused.contains(pass.id().sequence())
+            ? new SessionCommand.Skip()
+            : command);
+    return new SessionWork(left, work.finished(), work.firstCommand(), commands);
+  }
+
+  /** A read of an unknown name asks no node, and keys and constraints decide where a read looks. */
+  private static List<Object> keyingOf(Catalog catalog) {
+    return List.of(
+        catalog.labels().names().size(),
+        catalog.types().names().size(),
+        catalog.properties().names().size(),
+        catalog.keys(),
+        catalog.uniques().stream().map(Unique::id).toList());
   }
 }

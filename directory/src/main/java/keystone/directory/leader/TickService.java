@@ -105,6 +105,7 @@ final class TickService {
   /** An entry has been applied. */
   void applied() {
     decisions.advance();
+    certifier.applied();
   }
 
   /** No live proxy reads below this version. It is 0 until this leader has heard from them all. */

@@ -44,7 +44,7 @@ final class SerializableRun {
     }
     return attempt.writes().isBlind()
         ? new Certification(changes)
-        : new Certification(changes, reads.keys, attempt.snapshot().catalog());
+        : new Certification(changes, reads.keys);
   }
 
   private static KeystoneException refusal(String what) {

@@ -22,7 +22,6 @@ import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.retry.Conflict;
@@ -35,7 +34,7 @@ public final class Certification {
 
   private final KeySet reads = new KeySet();
   private final KeySet writes = new KeySet();
-  private int names = Certificate.ANY_NAMES;
+  private boolean isBlind = true;
 
   /** An empty one, to which a group adds those of its statements. */
   public Certification() {}
@@ -45,10 +44,9 @@ public final class Certification {
     changes.forEach(this::addWrite);
   }
 
-  /** Takes the catalog of the snapshot that was read. */
-  public Certification(List<Change> changes, KeySet read, Catalog catalog) {
+  public Certification(List<Change> changes, KeySet read) {
     this(changes);
-    names = Certificate.namesIn(catalog);
+    isBlind = false;
     reads.addAll(read);
     changes.forEach(this::dropHeldRead);
   }
@@ -57,7 +55,7 @@ public final class Certification {
   public void add(Certification other) {
     reads.addAll(other.reads);
     writes.addAll(other.writes);
-    names = Math.max(names, other.names);
+    isBlind &= other.isBlind;
   }
 
   /** Something that it both reads and writes, for which it and its likes had better queue. */
@@ -85,7 +83,7 @@ public final class Certification {
       writes.wide.forEach(key -> written.add(BULK.of(key)));
     }
     return new Certificate(
-        id.sequence(), version, names, read.toLongArray(), written.toLongArray());
+        id.sequence(), version, isBlind, read.toLongArray(), written.toLongArray());
   }
 
   /** A hold keeps out every rival, from the snapshot to the commit. */

@@ -88,11 +88,10 @@ public final class Commit {
     return id;
   }
 
-  /** Makes it serializable. A change of the schema may alter the keys of what it has read (W52). */
+  /** Makes it serializable. */
   public void certify(Certification certification) {
     certificate = certification.toCertificate(id, snapshot);
     contested = certification.element();
-    mayPassFences = certificate.isUnconditional();
   }
 
   public long fenceVersion() {

@@ -11,6 +11,8 @@ import keystone.model.KeystoneException;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.sim.cluster.Machine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a transaction comes to be serializable, and what then holds beside other features. */
 final class SerializableTest {
@@ -126,7 +128,7 @@ final class SerializableTest {
   }
 
   @Test
-  void aChangeOfTheSchemaIsNotPassed() {
+  void aKeyThatIsDeclaredMeanwhileCounts() {
     openCard();
     secured.root("CREATE (s:Slip:Flag {id: 0}) DELETE s");
     OpenTransaction open = begin("root", SERIALIZABLE);
@@ -136,6 +138,26 @@ final class SerializableTest {
     secured.with(SERIALIZABLE, "root", "CREATE (:Flag {id: 1})");
 
     assertThat(open.commit()).startsWith("CONFLICT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnrelatedFenceIsPassedOnlyWithoutARival(boolean hasRival) {
+    openCard();
+    secured.root(PAY, "CALL keystone.setRetention('SEEN', 'at', duration({days: 10}))");
+    OpenTransaction open = begin("root", SERIALIZABLE);
+    open.run(SPENT);
+    open.run(PAY);
+    if (hasRival) {
+      secured.with(SERIALIZABLE, "root", PAY);
+    }
+    long fence = cluster.catalog().fenceVersion();
+    secured.root("CALL keystone.setRetention('SEEN', 'at', duration({days: 9}))");
+    assertThat(cluster.catalog().fenceVersion()).isGreaterThan(fence);
+    long replays = cluster.proxy(1).outcomes().replays();
+
+    assertThat(open.commit()).startsWith(hasRival ? "CONFLICT" : "ok");
+    assertThat(cluster.proxy(1).outcomes().replays() > replays).isEqualTo(hasRival);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package keystone.wire.directory;
 
-import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
@@ -10,40 +9,25 @@ import keystone.model.io.ByteWriter;
  *
  * @param sequence the transaction's, in the tick's session
  * @param version that of all its reads
- * @param names how many the catalog had at that version, or {@link #ANY_NAMES}
+ * @param isBlind it has no read keys, and has learnt nothing from the catalog
  * @param reads keys that no serializable transaction may have written since that version
  * @param writes keys that later ones are checked against
  */
-public record Certificate(long sequence, long version, int names, long[] reads, long[] writes) {
-  /** For a transaction that has learnt nothing from the catalog. */
-  public static final int ANY_NAMES = 0;
-
-  /** Counts labels, types and properties, from 1. */
-  public static int namesIn(Catalog catalog) {
-    return 1
-        + catalog.labels().names().size()
-        + catalog.types().names().size()
-        + catalog.properties().names().size();
-  }
-
-  /** Whether no other commit, and no change of the catalog, can make the leader refuse it. */
-  public boolean isUnconditional() {
-    return names == ANY_NAMES && reads.length == 0;
-  }
-
+public record Certificate(
+    long sequence, long version, boolean isBlind, long[] reads, long[] writes) {
   public int sizeBytes() {
     return Long.BYTES * (reads.length + writes.length);
   }
 
   static Certificate read(ByteReader in) {
     return new Certificate(
-        in.readVarLong(), in.readVarLong(), in.readVarInt(), readKeys(in), readKeys(in));
+        in.readVarLong(), in.readVarLong(), in.readBoolean(), readKeys(in), readKeys(in));
   }
 
   void write(ByteWriter out) {
     out.writeVarLong(sequence);
     out.writeVarLong(version);
-    out.writeVarInt(names);
+    out.writeBoolean(isBlind);
     writeKeys(reads, out);
     writeKeys(writes, out);
   }
