@@ -130,7 +130,12 @@ final class SerializableTest {
   @Test
   void aKeyThatIsDeclaredMeanwhileCounts() {
     openCard();
-    secured.root("CREATE (s:Slip:Flag {id: 0}) DELETE s");
+    // So that no name is made later.
+    secured.root(
+        "CREATE CONSTRAINT flags FOR (f:Flag) REQUIRE f.id IS KEY",
+        "CREATE (:Flag {id: 0})",
+        "MATCH (f:Flag) DELETE f",
+        "DROP CONSTRAINT flags");
     OpenTransaction open = begin("root", SERIALIZABLE);
     assertThat(open.run("MATCH (f:Flag {id: 1}) RETURN count(*)")).isEqualTo("[0]");
     open.run("MATCH (c:Card {id: 1}) SET c.cap = 0");
