@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One comes after each duty that it has listed, and before each that it would have listed.
  */
 public final class SerialOrder {
-  private sealed interface Step {
+  /** A transaction. */
+  public sealed interface Step {
     /** Whether it must come after that duty, if it has read the duty's rota at all. */
     boolean hasSeen(Duty duty);
 
