@@ -45,7 +45,19 @@ transaction's pending write, and a report over a busy ledger would never end. Th
 
 ## Measured
 
-FIGURES
+`bench churn --size 1 --nodes 4 --isolation NAME`, on 8 cores of a crowded machine, 20 s each. The load signs in as the same user in both.
+These are single runs, in microseconds of CPU for a traversal.
+
+| Traversals a second | Snapshot | Serializable | Ratio | |
+|---|---|---|---|---|
+| 8,000 | 607 | 691 | 1.14 | Both held the limit. The serializable run was being profiled |
+| 6,000 | 691 | 934 | 1.35 | Other work ran on the load's cores, and the serializable run missed the limit |
+| 9,000 | 783 | 559 | 0.71 | Neither held it |
+| 15,000 | The disk filled | 675 | | It served only 10,300 a second, and whether the other would have is not known |
+
+The storage nodes do the same work in both, and their CPU differs about as much as the whole. So the noise is larger than the cost, and only a
+quiet machine can give the ratio. In the first row's profile, certifying took a tenth of the leader's samples, which is 0.02 of 5.5 busy
+cores. Most of that is cache misses in the table of keys. The proxy was not profiled.
 
 ## Left out
 
