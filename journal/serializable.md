@@ -59,6 +59,24 @@ The storage nodes do the same work in both, and their CPU differs about as much 
 quiet machine can give the ratio. In the first row's profile, certifying took a tenth of the leader's samples, which is 0.02 of 5.5 busy
 cores. Most of that is cache misses in the table of keys. The proxy was not profiled.
 
+## A second reading
+
+It tried each promise of the manual on real processes, with two proxies, and found no wrong answer.
+
+| Promise | What was tried | Result |
+|---|---|---|
+| A commit's reads still hold | 60 reads, each against 17 or 21 rival writes, in explicit transactions of JavaScript's driver. Among the reads were ids, degrees, paths, `apoc.path`, search and composite keys. Among the writes were a delete and a create of one key, and `mergeNodes` | 206 pairs changed the answer, and none of those committed |
+| One order, through faults | 24 clients each count something and store the count, by six kinds of read. They use auto-commit, keys, batches, explicit transactions and both forms of HTTP. In 50 s the leader was paused twice and killed once, and a proxy and a node were killed | 5,657 commits, with no count repeated, skipped, lost or out of real-time order. Under `snapshot` the same check had 378 findings in 2 s |
+| Each batch is serializable | Write skew through vertices, edges and lists that a batch is handed, in `IN TRANSACTIONS` and `periodic.iterate`. Also `apoc.atomic`, `lock.nodes` and `util.validate` | No count repeated |
+| Large reads and writes | A read of 100,000 vertices against a write of one, and the reverse | Both readers lost |
+| A staged delete is refused | A vertex with 110,000 edges | Refused. Inside a batch it is one commit, and passes |
+| Users and teams choose | The command line, a limited user, impersonation | As documented |
+| An upgrade | 0.3.1 was rolled forward, with one old proxy left until last | The new proxy refused, the old one ignored the metadata, and `finalize` waited for it |
+
+Those who do not ask pay two binary searches of the catalog for each attempt that may write, a null test for each read and a byte for each
+tick. The leader makes its table at the first certificate. One commit costs it at most about 4,000 lookups, however much was read. A tick's
+sum has no bound of its own but the number of commits that wait in its proxy, and many large ones at once were not measured.
+
 ## Left out
 
 - **Ranges.** A writer that has read a range loses to any serializable creation in that label, and can starve. The leader could keep ordered
