@@ -176,9 +176,9 @@ final class SlowLeaderTest {
   }
 
   @Test
-  void aHostThatCrowdsWhoeverLeadsCostsOneElectionInTenSeconds() {
+  void aHostThatCrowdsWhoeverLeadsCostsEverFewerElections() {
     int elections = 0;
-    for (int second = 0; second < 15; second++) {
+    for (int second = 0; second < 45; second++) {
       int leader = cluster.group.leader();
       Arrays.setAll(cluster.stolenPercents, position -> position == leader ? 50 : 0);
       cluster.runMillis(1_000);

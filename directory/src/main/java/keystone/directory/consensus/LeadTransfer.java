@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Slowness;
+import keystone.wire.health.Thresholds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,9 @@ public final class LeadTransfer {
   /** Time for an election. If none has begun by then, the leader carries on. */
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
+  /** Elections that are closer together would lengthen the {@link ElectionTimeout}. */
+  private static final long LEAST_TENURE_NANOS = ElectionTimeout.FLAPPING_NANOS + PAUSE_NANOS;
+
   /** The leader's rounds. */
   public interface Pausable {
     /** Begins no more, and calls back once all have ended. It resumes this long after that. */
@@ -39,6 +43,8 @@ public final class LeadTransfer {
   private final IntSupplier stolenPercent;
   private final Pausable rounds;
   private int successor = ReplicatedLog.NOBODY;
+  private long tenureNanos = LEAST_TENURE_NANOS;
+  private long electedAtNanos;
   private long notBeforeNanos;
 
   public LeadTransfer(
@@ -55,6 +61,7 @@ public final class LeadTransfer {
     this.stolenPercent = stolenPercent;
     this.rounds = rounds;
     notBeforeNanos = loop.nowNanos();
+    electedAtNanos = notBeforeNanos - 2 * tenureNanos;
     rollCall.listen(_ -> review());
   }
 
@@ -63,14 +70,22 @@ public final class LeadTransfer {
     return successor;
   }
 
-  public void leaderChanged() {
+  /** Leading may itself be what crowds a host, so each short term doubles the next one's tenure. */
+  public void leaderChanged(int leader) {
     successor = ReplicatedLog.NOBODY;
+    if (leader != ReplicatedLog.NOBODY) {
+      boolean wasShort = loop.nowNanos() - electedAtNanos < 2 * tenureNanos;
+      tenureNanos =
+          wasShort
+              ? Math.min(2 * tenureNanos, Thresholds.ELECTION.memoryNanos())
+              : LEAST_TENURE_NANOS;
+      electedAtNanos = loop.nowNanos();
+    }
     spare();
   }
 
-  /** Elections that are closer together would lengthen the {@link ElectionTimeout}. */
   private void spare() {
-    notBeforeNanos = loop.nowNanos() + ElectionTimeout.FLAPPING_NANOS + PAUSE_NANOS;
+    notBeforeNanos = loop.nowNanos() + tenureNanos;
   }
 
   private void review() {

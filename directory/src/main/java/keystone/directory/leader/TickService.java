@@ -137,20 +137,20 @@ final class TickService {
       rounds.propose(new Command.ExpireSession(tick.session()));
     }
     heard(from, tick, state.sessions().get(tick.session()));
-    answerHeld(watches.get(tick.session()));
+    answerHeld(tick);
     if (!taken) {
       return;
     }
     ReplicatedLog.Completion answer =
         succeeded -> {
           if (succeeded && !hold(from, tick)) {
-            reply(from, tick, true);
+            reply(from, tick, tick, true);
           }
         };
     if (tick.session() == 0 || tick.hasWork() || tick.closing()) {
       rounds.afterNext(answer);
     } else if (Tick.isForVersion(tick.number()) && !tick.wantsConfirmed()) {
-      reply(from, tick, false);
+      reply(from, tick, tick, false);
     } else {
       rounds.afterConfirmation(answer);
     }
@@ -168,11 +168,12 @@ final class TickService {
     return true;
   }
 
-  private void answerHeld(@Nullable Watch watch) {
+  private void answerHeld(Tick next) {
+    Watch watch = watches.get(next.session());
     if (watch != null && watch.unanswered != null && watch.peer != null) {
       Tick done = watch.unanswered;
       watch.unanswered = null;
-      reply(watch.peer, done, true);
+      reply(watch.peer, done, next, true);
     }
   }
 
@@ -229,7 +230,8 @@ final class TickService {
     }
   }
 
-  private void reply(Peer to, Tick tick, boolean confirmed) {
+  /** It brings what the proxy lacked when it sent the latest tick, which may be that same one. */
+  private void reply(Peer to, Tick tick, Tick latest, boolean confirmed) {
     if (Tick.isForVersion(tick.number()) && deadlines.hasOverdue()) {
       return;
     }
@@ -264,15 +266,15 @@ final class TickService {
       heard(to, tick, session);
     }
     boolean live = session.isLive();
-    if (live && (deltas.mustWait(tick.imageVersion()) || Deltas.isStillSending(to))) {
+    if (live && (deltas.mustWait(latest.imageVersion()) || Deltas.isStillSending(to))) {
       return;
     }
 
-    byte[] delta = live ? deltaFor(session, tick) : Deltas.NONE;
+    byte[] delta = live ? deltaFor(session, latest) : Deltas.NONE;
     if (delta == null) {
       return;
     }
-    long heardVersion = tick.witness().mark().version();
+    long heardVersion = latest.witness().mark().version();
 
     to.send(
         new TickReply(
@@ -291,7 +293,7 @@ final class TickService {
             session.firstResult(),
             session.results(),
             live
-                ? decisions.since(heardVersion, tick.decisionsHeld())
+                ? decisions.since(heardVersion, latest.decisionsHeld())
                 : DecisionUpdate.whole(state.version(), session.decisions()),
             state.outliers().after(heardVersion),
             state.values().after(heardVersion)));
