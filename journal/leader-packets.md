@@ -56,6 +56,29 @@ every round misses, and the packets would double just then. I did not try it. Th
 
 The proxy says in its tick that another will follow. The leader could have guessed that from the ticks' rhythm, but a lone client that waits for each answer has a rhythm too, which each hold would slow.
 
+### Real processes
+
+`bench directory` with 48 proxies at that load ran once each, with all processes on three cores of an overloaded machine. The packets are the kernel's counts for the leader's sockets.
+
+| | Packets a second | Bare acknowledgements among them | Wait for a version: p50, p99, ms | For a commit |
+|---|---|---|---|---|
+| Before | 14,900 | 1,940 | 8.7, 27 | 8.5, 25 |
+| After | 7,030 | 180 | 7.6, 20 | 13.8, 31 |
+
+With four proxies the medians and the ticks were the same before and after. The tails there were noise: a commit's p99 was 20 and 31 ms, and a version's 9 and 8.
+
+It then ran on 11 machines, with the stand-ins on eight, for 30 s each. So few peers make a packet much cheaper than 144 did, and **the old leader did not saturate, so the gain that matters was not shown there.** Times are the median host's.
+
+| | The leader's machine's packets a second | Version | Commit |
+|---|---|---|---|
+| Before | 50,900 | 6.2, 16 | 9.0, 17 |
+| After | 41,300 | 5.4, 12 | 10.0, 18.5 |
+| Before, with six busy loops on every member | 29,900 | 26, 1,290 | 55, 393 |
+| After, the same | 22,900 | 18, 2,360 | 38, 227 |
+
+Both busy runs had stops of 2 to 3 s. The counts of packets are far above the 17,000 and 16,000 ticks a second that were answered, and I did not find out why. The new leader also sent a third more bytes, since a held reply began
+at the version that its own tick had heard. It now begins at the next tick's, and the local runs above had 7.3 and 7.0 MB a second. The two replies of a packet still bring the same decisions.
+
 ## A quiet host
 
 The members' own counters showed that the loop's stalls cannot compare hosts. At the same steal, a leader stood still 7 to 27 times as long as a follower. They would also blame a leader for its own work, or for a busy
@@ -82,9 +105,11 @@ JRaft's own transfer does that too, but if it fails, the old leader takes office
 
 With real members, made-up counters and 9,600 commits a second, the named member won eight times of eight. From the decision to its lead took 6 to 49 ms, and 110 the first time. The longest commit took 94 ms, against 77 in a run without elections.
 
-The run's one election without an accusation came in the second in which a profiler was attached to all three members.
+On the 11 machines the lead passed there and back within 19 s, while the members compiled. Leading can itself be what makes a host withhold time. So the wait of 10 s now doubles after each short term. The replay above was without that.
+
+The 96 machines' one election without an accusation came in the second in which a profiler was attached to all three members.
 
 ## Left
 
 - Among 1,000 nodes the heartbeats are 10,000 packets a second each way. With 200 proxies and 4 ms, the formula adds 13,000 for ticks, where there were over 44,000. That shape was not simulated.
-- An election for lateness still does not look at the candidates' hosts. The lead passes on 10 s later if it has landed badly.
+- An election for lateness still does not look at the candidates' hosts. The lead passes on 10 or 20 s later if it has landed badly.
