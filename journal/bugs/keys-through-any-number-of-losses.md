@@ -37,4 +37,9 @@ takes a second, to hear the members. The real window is thus a fraction of a sec
 
 **Tests.** The broken rules are Q9a to Q9g, Q10a and Q10b. Nothing ran on real processes.
 
-**Below level 3** nothing changes, as the directory's decisions there are fixed. A transaction that was prepared then keeps that level's behaviour, even if it is decided just after the rise.
+**A second reading found a hole in Q10.** It hides a late epoch only until the frontier has passed that epoch's end. From then on a replay skipped it only if it began exactly where the next one does. But two attempts can
+start at the same frontier, neither logged, and the rebuild can go on from the end of the first. The second then overlaps the epoch after the rebuild, and a replay took the *earlier* of two overlapping epochs to its end.
+In the test, a second rebuild brought back 24 of the edges that the first had taken back. A restore follows the same chain, from any checkpoint before the rebuild. A replay now takes each epoch only up to the start
+of the next (Q10c). That changes nothing that is stored, so it holds at every level. Keeping the versions of all rebuilds would not have helped a restore, which has no directory to ask.
+
+**Below level 3** nothing else changes, as the directory's decisions there are fixed. A transaction that was prepared then keeps that level's behaviour, even if it is decided just after the rise.

@@ -152,12 +152,11 @@ final class ArchiveCopy {
     Map<Entry, Header> headers = new ConcurrentHashMap<>();
     workers.forEach("Reading", batch, entry -> headers.put(entry, read(entry)));
     Map<ChangeFileRef, Long> ends = new LinkedHashMap<>();
-    long from = reached;
+    // A restore needs all of an epoch that overlaps the one before (Q10).
+    long from = lastHeader == null ? reached : 0;
     for (Entry entry : batch) {
-      for (ChangeFileRef file : requireNonNull(headers.get(entry)).epoch.filesAfter(from)) {
-        ends.put(file, entry.through());
-      }
-      from = entry.through();
+      Epoch epoch = requireNonNull(headers.get(entry)).epoch;
+      epoch.filesWithin(from, entry.through()).forEach(file -> ends.put(file, entry.through()));
     }
     Map<ChangeFileRef, Map<String, Long>> attached = new ConcurrentHashMap<>();
     // They are small, so round trips are all that they cost.

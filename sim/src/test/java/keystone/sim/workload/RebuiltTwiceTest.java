@@ -148,25 +148,10 @@ final class RebuiltTwiceTest extends RebuildFixture {
   void anEpochThatArrivesAfterARebuildIsNotReplayed(boolean logged) {
     stallArchive();
     IntStream.range(0, KEYS).forEach(key -> runKeyed(key, linkOf(key)));
-    List<HistoryCommand.Advance> late = new ArrayList<>();
-    isLost =
-        (from, message) ->
-            message instanceof HistoryRequest request
-                    && !from.equals("operator")
-                    && request.command() instanceof HistoryCommand.Advance advance
-                ? late.add(advance)
-                : !late.isEmpty() && isOfArchive(from, message);
-    simulation.runUntil(() -> !late.isEmpty(), LIMIT);
-    String header = late.getFirst().header();
-    int sizeBytes = new EpochLinks.Link(header, 0).sizeBytes();
-    byte[] content = simulation.await(blobs().get(header, 0, sizeBytes, Replay.PATIENT), LIMIT);
-    simulation.await(blobs().delete(header), LIMIT);
-    loseDisks(cluster.storage());
-    rebuild();
-
-    simulation.await(blobs().put(header, ByteBuffer.wrap(content), Priority.DURABILITY), LIMIT);
+    HistoryCommand.Advance late = awaitUnloggedEpoch(0);
+    loseAllBeforeItArrives(late);
     if (logged) {
-      simulation.await(directory().apply(late.getFirst()), LIMIT);
+      simulation.await(directory().apply(late), LIMIT);
     }
     simulation.runFor(Duration.ofSeconds(5));
     loseDisks(holdersOf(3));
@@ -174,6 +159,56 @@ final class RebuiltTwiceTest extends RebuildFixture {
 
     assertThat(run("MATCH (a:A) WITH * MATCH (a)-[f:F]-() RETURN f.key")).isEmpty();
     assertThat(usedKeys(KEYS)).isEmpty();
+  }
+
+  /** Both attempts start at the frontier, and the rebuild goes on from the end of the first. */
+  @Test
+  void norIsOneThatOverlapsTheEpochAfterTheRebuild() {
+    stallArchive();
+    runKeyed(0, linkOf(0));
+    HistoryCommand.Advance replayed = awaitUnloggedEpoch(0);
+    IntStream.range(1, KEYS).forEach(key -> runKeyed(key, linkOf(key)));
+    HistoryCommand.Advance late = awaitUnloggedEpoch(replayed.through());
+    assertThat(late.after()).isEqualTo(replayed.after());
+    loseAllBeforeItArrives(late);
+
+    isLost = (_, message) -> message instanceof PinnedManifests.Request;
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(history().archive().frontier()).isGreaterThan(late.through());
+    loseDisks(holdersOf(3));
+    rebuild();
+
+    assertThat(run("MATCH (a:A) WITH * MATCH (a)-[f:F]-() RETURN DISTINCT f.key"))
+        .containsExactly(0L);
+    assertThat(usedKeys(KEYS)).containsExactly(0L);
+  }
+
+  /**
+   * Lets the archive write a header that ends beyond a version, and keeps it from the directory.
+   */
+  private HistoryCommand.Advance awaitUnloggedEpoch(long beyond) {
+    List<HistoryCommand.Advance> held = new ArrayList<>();
+    isLost =
+        (from, message) -> {
+          if (message instanceof HistoryRequest request
+              && !from.equals("operator")
+              && request.command() instanceof HistoryCommand.Advance advance) {
+            return advance.through() <= beyond || held.add(advance);
+          }
+          return !held.isEmpty() && isOfArchive(from, message);
+        };
+    simulation.runUntil(() -> !held.isEmpty(), LIMIT);
+    return held.getFirst();
+  }
+
+  private void loseAllBeforeItArrives(HistoryCommand.Advance epoch) {
+    String header = epoch.header();
+    int sizeBytes = new EpochLinks.Link(header, 0).sizeBytes();
+    byte[] content = simulation.await(blobs().get(header, 0, sizeBytes, Replay.PATIENT), LIMIT);
+    simulation.await(blobs().delete(header), LIMIT);
+    loseDisks(cluster.storage());
+    rebuild();
+    simulation.await(blobs().put(header, ByteBuffer.wrap(content), Priority.DURABILITY), LIMIT);
   }
 
   private static int first(IntPredicate fits) {
@@ -243,8 +278,15 @@ final class RebuiltTwiceTest extends RebuildFixture {
 
   private List<Object> usedKeys(int keys) {
     return IntStream.range(0, keys)
-        .filter(key -> runKeyed(key, "CREATE (a:Again) DELETE a").equals("ALREADY_APPLIED"))
+        .filter(this::isUsed)
         .<Object>mapToObj(key -> (long) key)
         .toList();
+  }
+
+  /** Its writes cancel out, so it leaves a free key free. */
+  private boolean isUsed(int key) {
+    String outcome = runKeyed(key, "CREATE (a:Again) DELETE a");
+    assertThat(outcome).isIn("ok", "ALREADY_APPLIED");
+    return !outcome.equals("ok");
   }
 }

@@ -40,16 +40,24 @@ public record RestorePoint(
       catalog = base.catalog();
     }
 
-    /** Takes epochs that leave no gap. They may overlap each other, and the checkpoint. */
+    /**
+     * Takes epochs that leave no gap. They may overlap each other, and the checkpoint. The later
+     * one counts, since a rebuild may have taken back what the earlier has there (Q10).
+     */
     void add(Epoch epoch, long doubtMillis) {
-      long reached = last == null ? base.version() : last.through();
-      files.addAll(epoch.filesAfter(reached));
+      if (last != null) {
+        files.addAll(last.filesWithin(base.version(), epoch.after()));
+      }
       catalog = Objects.requireNonNullElse(epoch.catalog(), catalog);
       last = epoch;
       lastDoubtMillis = doubtMillis;
     }
 
+    /** Call it once. */
     RestorePoint build() {
+      if (last != null) {
+        files.addAll(last.filesWithin(base.version(), last.through()));
+      }
       return last == null
           ? new RestorePoint(
               layout,

@@ -51,11 +51,13 @@ public record Epoch(
         in.remaining() == 0 ? CutoffLog.EMPTY : CutoffLog.read(in));
   }
 
-  /** The files that hold its commits after a version, each limited to those. */
-  public List<ChangeFileRef> filesAfter(long version) {
+  /** The files that hold its commits between two versions, each limited to those. */
+  public List<ChangeFileRef> filesWithin(long otherAfter, long otherThrough) {
+    long from = Math.max(after, otherAfter);
+    long to = Math.min(through, otherThrough);
     return files.stream()
-        .filter(file -> file.overlaps(version, through))
-        .map(file -> file.within(version, through))
+        .filter(file -> file.overlaps(from, to))
+        .map(file -> file.within(from, to))
         .toList();
   }
 
