@@ -66,7 +66,7 @@ Nine processes on one core, as in `StarvedStartTest`:
 That includes three smaller savings, which a profile showed and which were not measured apart. A node spent 0.26 s looking for a frame behind the end of its log. Members spent half of their loops' time
 answering ticks and probes, which now back off until the first answer. Preloading listed jars through a file system.
 
-The test allows 15 s, so **it stays a known issue.** These are left, and even all of them would only just reach that:
+Two later runs of the final build took 22.8 and 25.3 s, so the gain is not much above this machine's noise. The test allows 15 s, so **it stays a known issue.** These are left, and even all of them would only just reach that:
 
 | Option | Would save, of 22 s | Why not |
 |---|---|---|
@@ -78,6 +78,9 @@ The test allows 15 s, so **it stays a known issue.** These are left, and even al
 
 The outside checker's `failover`, seed 752862, ran on three cores where it asks for four. It had no refusal and 3 late answers of 1,897, which took up to 5.3 s and had been sent 10 to 12 s after a
 start of everything. So it still failed. On four cores of another machine it had had 267 refusals and 60 late answers.
+
+`verify --seed 9101 --cold --copies --imports --rate 400 --seconds 240` also failed `AVAILABLE`, in 14 of 7,353, and passed its other 27 checks. It had three cores, under a load average of up to 140.
+The five violations that it printed followed a start of all eleven processes, when the slow statements' time went mostly to stalls of the proxies and nodes.
 
 ## Wrong guesses
 
