@@ -88,3 +88,8 @@ Nine machines were profiled for 20 s in each run, which is in these figures.
 
    The audit read 750 GB in 264 s, over half of it for the last partitions, and found nothing wrong. Its first lookup of 1.25 million cold accounts matched, after 78 s. I ended it there, so the other lookups were not made.
 4. A node's core loop is 75% of its CPU in `recent`, and reading the graph is under a tenth of that. The rest is mostly sockets, polling and waking. In `churn` the blob client's thread takes a third as much as the core loop.
+
+### Does a leader with fewer packets help on real machines?
+
+The simulator's cure for the leader rests on its model of dear packets. Only tunnelled machines have the real ones. Three members and eight machines of stand-ins are enough to ask how long
+versions and commits wait, before and after, on a quiet leader and on one whose cores are taken.
