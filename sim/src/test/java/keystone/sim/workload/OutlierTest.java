@@ -269,7 +269,10 @@ class OutlierTest {
       cluster.simulation.runFor(Duration.ofMillis(200));
     }
 
+    // The lost scan is sent again after a wait that doubles each time.
+    cluster.messages.clear();
     letScansPass(true);
+    cluster.runUntil(() -> cluster.messages.stream().anyMatch(OutlierTest::isScan));
     learn(FLAGS);
     assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
   }
