@@ -77,6 +77,23 @@ so latencies and the total CPU say nothing. It is one run each, before the cure 
 
 Some of the GETs before were hedges of an overloaded machine.
 
+## The deep shape
+
+`churn --size 12 --nodes 4 --partitions 4 --up=--disk-cache=4g --rate 12000 --warmup 25 --seconds 60 --seed 48611` ran on a whole machine of 32 cores, in turns. That is twice the earlier rate.
+Before is c75791d6, and after is 7c6d3883, which has other changes too. The host withheld the most time in the first run, and less in each later pair.
+
+| | Verdict | p99 of traversals, writes, ms | Builds: mean, longest, s | Refused | CPU a traversal, µs |
+|---|---|---|---|---|---|
+| Before | Stalled | Refusals, 483 | 25, 58 | 10,897 | 720 |
+| After | Held | 27, 45 | 13, 16 | None, but 1,796 while warming up | 573 |
+| Before | Stalled | 28, 38 | 19, 36 | None | 557 |
+| After | **No result** | | | | |
+| Before | Held | 23, 35 | 13, 18 | None | 472 |
+| After | Held | 32, 39 | 12, 15 | 2,068 | 536 |
+
+The run with no result was ended at a limit of 330 s, where the others took 286 to 317 with their loading. Its output was lost, so it may have stalled. **Three of three is therefore not shown,** and neither is a gain in CPU.
+Both builds refused traversals in bursts, with "No replica can answer in time", and that was not traced. The guess is a hand-over, since memory holds only [one window](deep-partitions.md) here.
+
 ## Not built
 
 | Idea | Why not |
