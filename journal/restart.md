@@ -2,6 +2,10 @@
 
 All runs were on a 32-core virtual machine with a load average of 30 to 60, whose speed changed by up to half within minutes. They are single runs, with the start-up cache.
 
+**The falling thresholds and the proxy's later yielding are [a patch](restart-compilers.patch), and not in the product.** The first writes HotSpot's private variables and assumes their width, so another
+JVM could end the process or have a neighbouring flag changed. That is too much risk for a gain which is near the noise and still misses the aim. The second breaks what `CompilerPriorityTest` holds every server to, and was only measured
+together with the first. It is the one to try again. Every "after" and "as built" below includes both, and what remains was not measured without them.
+
 ## The problem
 
 After every process was killed under load, service took 22 to 41 s to return, against an aim of 10. [Earlier](start-up.md) [looks](bugs/030-d8-slow-after-a-restart.md) had found no

@@ -20,7 +20,6 @@ import keystone.cli.local.RehearseCommand;
 import keystone.cli.local.StatusCommand;
 import keystone.cli.local.UpCommand;
 import keystone.cli.role.BlobCommand;
-import keystone.cli.role.CompilerSchedule;
 import keystone.cli.role.DirectoryCommand;
 import keystone.cli.role.ProxyCommand;
 import keystone.cli.role.StorageCommand;
@@ -82,7 +81,6 @@ public final class Main {
   }
 
   public static void main(String[] args) {
-    CompilerSchedule.begin(args.length == 0 ? "" : args[0]);
     ActiveLevel.OF_THIS_PROCESS.onRefusal(Main::endAsRefused);
     HostNames.shortenCaching();
     Main main = new Main();

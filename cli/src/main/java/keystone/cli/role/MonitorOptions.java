@@ -55,14 +55,12 @@ final class MonitorOptions {
   <T extends Monitored & AutoCloseable> AutoCloseable start(Callable<T> starter) throws Exception {
     Logs.serve(command.name(), logFormat, logLevel);
     if (address == null) {
-      T server = starter.call();
-      CompilerSchedule.follow(server);
+      AutoCloseable server = starter.call();
       return () -> stop(server);
     }
     MonitorPort port = MonitorPort.open(address, scrapers);
     T server = starter.call();
     port.started(server);
-    CompilerSchedule.follow(server);
     return () -> {
       port.stopping();
       try (port) {

@@ -22,7 +22,7 @@ public final class Roles {
    */
   public static int serve(Starter starter) throws Exception {
     Thread.setDefaultUncaughtExceptionHandler(Roles::halt);
-    CompilerSchedule.serverStarts();
+    IdleCompiler.apply();
     AutoCloseable server = starter.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> close(server), "shutdown"));
     new CountDownLatch(1).await();
