@@ -27,6 +27,7 @@ product as it is now.
 | [transaction-core](transaction-core.md) | One owner for each policy of the proxy's transactions |
 | [transaction-phases](transaction-phases.md) | A transaction's phases as a sealed type, and rights that review themselves |
 | [batches](batches.md) | Reads of one text that share a run: built, measured at 3% of the CPU, and not kept |
+| [serializable](serializable.md) | Certifying reads at the directory's leader, against guards and against validating after the prepare |
 
 ## Replication and slow machines
 
@@ -62,6 +63,7 @@ product as it is now.
 | [wide-directory](wide-directory.md) | The leader's loop at 1,000 nodes and 200 proxies, thresholds that were counts, and why an election moved partitions |
 | [directory-cost](directory-cost.md) | Fewer hand-offs in Raft, fewer entries and cheaper syncs |
 | [leader-loop](leader-loop.md) | Taking the walks over all partitions off the leader's loop |
+| [leader-packets](leader-packets.md) | The leader's packets by kind, three designs for fewer, and passing the lead to a quieter host |
 
 ## Storage
 
@@ -96,6 +98,7 @@ product as it is now.
 | [overlapping-builds](overlapping-builds.md) | Index jobs that wait side by side |
 | [counts-and-keys](counts-and-keys.md) | Counts, small labels and ranges of keys without a scan |
 | [search-indexes](search-indexes.md) | Three kinds of index as one inverted file |
+| [cheap-background-work](cheap-background-work.md) | What moves and index builds cost, and why builds stood still |
 
 ## Cypher
 
@@ -123,6 +126,7 @@ product as it is now.
 | [shortlists](shortlists.md) | Choosing a start as the query runs |
 | [constraint-kinds](constraint-kinds.md) | Existence, type and unique edges, and merging vertices |
 | [projected-graphs](projected-graphs.md) | Where a projected graph lives |
+| [library-calls](library-calls.md) | What Neo4j's libraries and APOC's users call |
 
 ## Load and CPU
 
@@ -149,6 +153,8 @@ product as it is now.
 | [writes-without-room](writes-without-room.md) | Refusing a write when flushes are stalled, and why they do not spill to disk |
 | [stalls](stalls.md) | How one pause became a collapse on 8 cores |
 | [serving-through-trouble](serving-through-trouble.md) | Overloads, scans and outages of the bucket |
+| [bad-seconds](bad-seconds.md) | Bursts of compiling, healthy nodes that swapped, and needless benchings |
+| [light-load](light-load.md) | What a traversal costs at light load, and waves of replication |
 
 ## Operations
 
@@ -168,6 +174,8 @@ product as it is now.
 | [rebuild-and-resume](rebuild-and-resume.md) | Rebuilding a partition, and copies that resume |
 | [privileges](privileges.md) | Hiding parts of the graph below the executor |
 | [sign-on-and-audit](sign-on-and-audit.md) | Tokens, the audit log, and asking every proxy |
+| [restart](restart.md) | Where the time goes when everything restarts under load |
+| [follower](follower.md) | A copy of the history in a second bucket |
 
 ## Testing and measuring
 
@@ -239,3 +247,4 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
 and `blob-client --sdk`.
+| [restart-compilers.patch](restart-compilers.patch) | See its entry | Changing the compilers' thresholds while a server runs | [restart](restart.md) |
