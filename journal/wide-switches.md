@@ -91,3 +91,11 @@ the storage machines' time, and 58% on the worst. The floor's p99 was 36 ms befo
 - [The disk cache](warmth-by-reads.md) now admits by heat, and standbys fill their spare room. The nodes took 600 to 630 MB a second from the bucket, against 480 to 520.
 
 The cold stream is in the proxies' figures for slow traversals, and is a larger part of them now that fewer are slow. So the bucket's share does not show that warm traversals miss more.
+
+## The same shape with a lighter leader
+
+[The 96 machines](two-billion.md#the-same-test-with-todays-code) led to three changes that only many machines can confirm. This shape is the smallest that has them all, at a quarter of the cost.
+
+1. Do index builds end within 20 s again, now that [a job's own file no longer waits behind the disk cache's fill](cheap-background-work.md)?
+2. What do [fewer packets at the leader](leader-packets.md) do to the commit, and does the shape hold?
+3. When a zone is cut off and returns, are healthy nodes still benched?
