@@ -99,3 +99,22 @@ The cold stream is in the proxies' figures for slow traversals, and is a larger 
 1. Do index builds end within 20 s again, now that [a job's own file no longer waits behind the disk cache's fill](cheap-background-work.md)?
 2. What do [fewer packets at the leader](leader-packets.md) do to the commit, and does the shape hold?
 3. When a zone is cut off and returns, are healthy nodes still benched?
+
+One cluster ran 68053c03 with the seed 27763, for 14 minutes and 82 core-hours. The hosts withheld 13 to 18% of the storage machines' time, twice as much as in the runs above, so **the latencies cannot be compared with those.**
+The floor's p99 was 627 ms before loading, which we cannot explain and do not use, and 64 at the end. No answer was wrong in 4.4 million.
+
+| Run at 19,200 a second | Traversals' p50, p99, ms | Writes' p99 | Refused | CPU a traversal: nodes, proxies, µs | Index builds: mean, longest, s | The busiest member's packets a second |
+|---|---|---|---|---|---|---|
+| The first minute | 28, 103 | 170 | 0 | 1,280, 520 | 11, 15 | 5,000 |
+| The second | 25, 95 | 132 | 0 | 1,230, 500 | 10, 11 | 5,700 |
+| 70 s, with the leader's zone cut off for 35 | 32, 3,424 | 3,342 | 1,109 | 1,120, 520 | 13, 24 | 4,500 |
+
+1. **Yes.** They took 10 to 11 s, where they had taken 17 to 21, and on worse hosts.
+2. The leader sends under a third of its earlier 18,000 packets. **The shape does not hold:** traversals took 1.5 to 1.6 times the floor, and writes 2.1 to 2.7. A slow write spent 16 to 17 ms in the commit, against 9 before. The hosts were worse and commits now
+   leave less often, and this run cannot tell those apart. With 24 proxies the leader was not full, so it may pay the price here without the gain. Let the two rules take turns in one cluster. The lead passed five times for stolen time, three of
+   them before any load, and each took under 50 ms. A leader needs more time than a follower, so its host may always look worse.
+3. **No.** Only one node of the returning zone was benched, and that second's p99s were 158 and 216 ms.
+
+**But the cut itself stopped everything for 3.5 s,** since this time the leader was in the zone. One follower stood for election within half a second, but its log was 13 entries shorter than the other's. That other one had given up the lead 2.5 minutes earlier for its stolen
+time, and stood only after 3.5 s. The likely cause is P10d, by which a member that is short of cores gives the leader 2 s. That was read from the logs and not reproduced, and we do not know whether the earlier code would have done the same. A follower
+that refuses a candidate only for its shorter log knows that the leader is doubted, and could stand itself.
