@@ -248,7 +248,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
 and `blob-client --sdk`.
 | [restart-compilers.patch](restart-compilers.patch) | See its entry | Changing the compilers' thresholds while a server runs | [restart](restart.md) |
-| [cheap-background-work.patch](cheap-background-work.patch) | See its entry | Other ways to cut the cost of moves | [cheap-background-work](cheap-background-work.md) |
-| [leader-packets.patch](leader-packets.patch) | See its entry | Other ways to cut the leader's packets | [leader-packets](leader-packets.md) |
+| [cheap-background-work.patch](cheap-background-work.patch) | See its entry | A model of one node's disk cache under moves and builds | [cheap-background-work](cheap-background-work.md) |
+| [leader-packets.patch](leader-packets.patch) | See its entry | A fuller model of the leader's packets, and a design that lost | [leader-packets](leader-packets.md) |
 | [light-load-waves.patch](light-load-waves.patch) | See its entry | Nodes replicate together, in waves | [light-load](light-load.md) |
 | [light-load-proxy-waves.patch](light-load-proxy-waves.patch) | See its entry | Proxies send in waves too | [light-load](light-load.md) |
