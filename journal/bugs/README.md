@@ -413,6 +413,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Combined updates, checked](combined-updates-checked.md)
 - [A key outlived writes that two rebuilds took back](a-key-outlived-two-losses.md)
 - [Keys through any number of losses, and an epoch that arrived after a rebuild](keys-through-any-number-of-losses.md)
+- [A serializable commit met a member of the earlier release](040-certified-tick-met-an-old-member.md)
 - [A server was gone after an old cluster was finalized](040-a-server-was-gone-after-finalize.md)
 - [Rushes made the simulator's closing read outgrow its limit](040-rushes-outgrew-the-closing-read.md)
 - [A check of the calls that Neo4j's libraries make](040-library-calls-checked.md)

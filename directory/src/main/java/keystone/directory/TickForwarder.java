@@ -3,8 +3,6 @@ package keystone.directory;
 import java.util.HashMap;
 import java.util.Map;
 import keystone.model.io.ByteReader;
-import keystone.model.io.Level;
-import keystone.runtime.ActiveLevel;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
@@ -21,19 +19,13 @@ final class TickForwarder {
   private static final long MAX_BACKLOG_BYTES = 256 << 10;
 
   private final Network network;
-  private final ActiveLevel level;
   private final Map<Peer, Network.Link> byProxy = new HashMap<>();
 
-  TickForwarder(Network network, ActiveLevel level) {
-    this.level = level;
+  TickForwarder(Network network) {
     this.network = network;
   }
 
   void forward(Peer proxy, Tick tick, Address leader) {
-    if (!tick.certificates().isEmpty() && !level.has(Level.THIRD)) {
-      // This member has not yet heard of the rise, and cannot write them.
-      return;
-    }
     Network.Link link = byProxy.get(proxy);
     if (link == null || !link.address().equals(leader)) {
       forget(proxy);

@@ -15,7 +15,10 @@ public interface Message {
 
   void write(ByteWriter out);
 
-  /** The level to write it at. Only bytes that were encoded earlier differ from the one offered. */
+  /**
+   * The level to write it at. It differs from the one offered only for bytes that were encoded
+   * earlier, and for a message that would mean something else at a lower level.
+   */
   default int level(int offered) {
     return offered;
   }

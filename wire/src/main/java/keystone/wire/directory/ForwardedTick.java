@@ -13,6 +13,11 @@ public record ForwardedTick(Tick tick) implements Message {
   }
 
   @Override
+  public int level(int offered) {
+    return tick.level(offered);
+  }
+
+  @Override
   public void write(ByteWriter out) {
     tick.write(out);
   }

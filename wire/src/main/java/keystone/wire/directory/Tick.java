@@ -65,6 +65,12 @@ public record Tick(
     return TAG;
   }
 
+  /** No commit goes without its certificate, so a peer that cannot read those loses the tick. */
+  @Override
+  public int level(int offered) {
+    return certificates.isEmpty() ? offered : Math.max(offered, Level.THIRD.number());
+  }
+
   public static Tick read(ByteReader in) {
     return new Tick(
         Witness.read(in),
