@@ -28,3 +28,22 @@ takes over 2%. Not yet tried or repeated: the compiler's default inlining, which
 seconds, which end the peak while cores are idle.
 
 `bench fraud --system postgres --standbys 2` works, but has not been measured.
+
+## Again, with cheaper jobs and fewer bad seconds
+
+The same method compared 0.3.1 with servers that have [cheaper background work](cheap-background-work.md) and [the cures for bad seconds](bad-seconds.md). No answer was wrong.
+
+| Shape, rate, seed | Servers | Held | Traversals' p99, ms | Writes' p99 | CPU, µs | An index build, s | Seconds that the host withheld |
+|---|---|---|---|---|---|---|---|
+| Small, 14,000, 41947 | df25f7de | 1 | 173, 47, 26 | 164, 64, 38 | 423, 427, 390 | 7.7 | 13, 3, 1 |
+| | 6eb42917 | 3 | 27, 32, 28 | 40, 45, 41 | 401, 389, 405 | 5.0 | 9, 1, 1 |
+| Small, 17,000, 27583 | df25f7de | 0 | 55, 3,441, 1,155 | 68, 3,457, 1,163 | 378, 365, 392 | 8.2 | 1, 110, 191 |
+| | ae1030e1 | 0 | 868, a miss, 598 | 885, a miss, 610 | 356, 440, 403 | 5.1 | 32, 96, 2 |
+| Light, 4,800, 95731 | df25f7de | 3 | 20, 19, 21 | 28, 26, 27 | 1,409, 1,355, 1,323 | 6.0 | 5, 2, 12 |
+| | 68053c03 | 3 | 20, 21, 20 | 27, 27, 27 | 1,362, 1,423, 1,397 | 3.8 | 48, 10, 18 |
+
+The miss served 14,821 a second, and 117,766 of its requests found no free connection. The old servers refused 172 in their first run at 14,000. ae1030e1 still had [the falling thresholds](restart.md), which were then taken out.
+
+- **There is still no gain in CPU or in the peak.** The new servers held 14,000 three times, but the old ones' misses met a little more withheld time.
+- **At 17,000 the new servers have now looked worse twice.** In each side's one quiet run the p99 was 598 ms against 55. The later compiling of [bad-seconds](bad-seconds.md) is a suspect, and so are 60% more index builds in a run.
+  Neither was tested. That is the first thing to settle.
