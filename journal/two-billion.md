@@ -93,3 +93,12 @@ Nine machines were profiled for 20 s in each run, which is in these figures.
 
 The simulator's cure for the leader rests on its model of dear packets. Only tunnelled machines have the real ones. Three members and eight machines of stand-ins are enough to ask how long
 versions and commits wait, before and after, on a quiet leader and on one whose cores are taken.
+
+## The same test with a lighter leader
+
+Since that run [the leader sends a third of the packets, and leaves a crowded host](leader-packets.md), index builds are shorter, and a returning zone benches nobody. With 24 proxies the leader was never full, so
+the wide shape could show only the price of that. Only 48 proxies on tunnelled machines fill it.
+
+1. Do writes now hold for five minutes, and what is the commit's share of the slow ones?
+2. Does the index over all accounts end within 120 s?
+3. Do the refusals and the writes that waited 14 s come back when a zone is cut off? The nodes' states are sampled this time.
