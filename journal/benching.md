@@ -3,7 +3,7 @@
 ## The problem
 
 A write waits for every in-sync replica. The design measured what that costs on 12 machines: one that was 60 ms late took writes' p99 from 33 to 213 ms,
-and one slow disk took it to 2.2 s. [slow-peers.md](../docs/slow-peers.md#storage-nodes) has the rules that came of it. Every figure here is from the
+and one slow disk took it to 2.2 s. [slow-peers.md](../docs/protocol/slow-peers.md#storage-nodes) has the rules that came of it. Every figure here is from the
 simulator, where work takes no time and a round trip takes 2.5 ms, unless it says otherwise.
 
 ## Three designs

@@ -22,7 +22,7 @@ these, at 4 ms for the p99. The model has no queue in a machine's network, and a
 ## The rule
 
 A stall and a fault look alike at first, so this is the problem of when to stop renting and buy. The leader knows how long the recent lapses of all
-nodes lasted. It takes the wait that would have cost least over those and one lasting fault. [slow-peers.md](../docs/slow-peers.md#patience) has the
+nodes lasted. It takes the wait that would have cost least over those and one lasting fault. [slow-peers.md](../docs/protocol/slow-peers.md#patience) has the
 numbers. A quiet cluster has no lapses, and acts at once. So does one whose stalls all cost more than a benching. The followers judge the leader by the same function.
 
 It replaced the rule of widespread lapses, and the weights and noise by which a node had to stand out.

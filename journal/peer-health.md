@@ -8,7 +8,7 @@ for 8 ms, and a node that streams late answers is never silent. Replication and 
 
 ## What was built
 
-`HealthMonitor` judges a group of peers that do the same work. [slow-peers.md](../docs/slow-peers.md#late-and-slow) has its rules. The choices behind them:
+`HealthMonitor` judges a group of peers that do the same work. [slow-peers.md](../docs/protocol/slow-peers.md#late-and-slow) has its rules. The choices behind them:
 
 | Choice | Instead of | Why |
 |---|---|---|

@@ -270,7 +270,7 @@ Once any node's data does not all fit in memory, proxies send each partition's r
 same data. The other two replicas are *standbys*. The one that is next in line keeps the recent window and all key pages on its disk, and
 the window in memory if it has room. A move or a planned hand-over waits until the new copy is warm.
 
-If a primary is [late or slow](../docs/slow-peers.md#late-and-slow), its reads go to that standby. They may be cold there, so each proxy thread
+If a primary is [late or slow](../docs/protocol/slow-peers.md#late-and-slow), its reads go to that standby. They may be cold there, so each proxy thread
 asks standbys for only 64 vertices at a time. That limit doubles every 50 ms while the trouble lasts, and a broken connection lifts it. If
 the standby sets a read aside and has not answered 6 ms later, the primary is asked too.
 
