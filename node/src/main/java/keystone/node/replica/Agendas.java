@@ -16,7 +16,7 @@ public final class Agendas {
   private final List<Agenda> agendas = new ArrayList<>();
   private final List<Agenda> followingWrites = new ArrayList<>();
   private final BitSet changed = new BitSet();
-  private final BitSet written = new BitSet();
+  private final BitSet advanced = new BitSet();
   private final Queue<Replica> read = new ConcurrentLinkedQueue<>();
   private boolean checks;
   private long looks;
@@ -47,8 +47,8 @@ public final class Agendas {
   }
 
   /** Says that its log has grown, or has been applied or replicated further, with no manifest. */
-  void written(int partition) {
-    written.set(partition);
+  void logAdvanced(int partition) {
+    advanced.set(partition);
   }
 
   /** From now on, each agenda also walks all partitions, and throws if one with work sleeps. */
@@ -69,15 +69,15 @@ public final class Agendas {
   void deliver() {
     for (Replica replica = read.poll(); replica != null; replica = read.poll()) {
       replica.readsDelivered();
-      written(replica.partition());
+      logAdvanced(replica.partition());
     }
     if (!changed.isEmpty()) {
       agendas.forEach(agenda -> agenda.wake(changed));
       changed.clear();
     }
-    if (!written.isEmpty()) {
-      followingWrites.forEach(agenda -> agenda.wake(written));
-      written.clear();
+    if (!advanced.isEmpty()) {
+      followingWrites.forEach(agenda -> agenda.wake(advanced));
+      advanced.clear();
     }
   }
 

@@ -196,7 +196,7 @@ public final class Replica {
 
   /** Says that the copy's records through an index are on every in-sync replica. */
   public void noteReplicated(long index) {
-    node.agendas().written(partition);
+    node.agendas().logAdvanced(partition);
     if (heldCopy().noteReplicated(index)) {
       node.installable(this);
     }

@@ -171,6 +171,6 @@ public final class Replicas {
 
   void accounted(Replica replica) {
     written.set(replica.partition(), replica.flushableBytes() > IDLE_LOG_BYTES);
-    agendas.written(replica.partition());
+    agendas.logAdvanced(replica.partition());
   }
 }
