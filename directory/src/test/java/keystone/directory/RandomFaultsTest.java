@@ -146,6 +146,7 @@ final class RandomFaultsTest {
       session.commit(
           id,
           0,
+          null,
           outcome -> {
             record(id, outcome, read.version());
             loop.schedule(

@@ -18,6 +18,7 @@ import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import keystone.wire.Address;
 import keystone.wire.directory.AccountChange;
+import keystone.wire.directory.Certificate;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.IndexCommand;
 import keystone.wire.directory.KnownProxy;
@@ -53,7 +54,7 @@ final class SessionTest {
   void aCommitWhoseRepliesAreLostKeepsItsFirstVersion() {
     cluster.simulation.network().setTap((_, to, _) -> !to.equals("writer"));
     List<CommitOutcome> outcomes = new ArrayList<>();
-    writer.commit(first, 0, outcomes::add);
+    writer.commit(first, 0, null, outcomes::add);
     cluster.runMillis(20);
     long version = read(reader).commitVersion(first);
     cluster.runMillis(300);
@@ -72,6 +73,21 @@ final class SessionTest {
     assertThat(inquire(first, 1, true)).containsExactly(version);
     assertThat(inquire(second, 1, true)).containsExactly(0L);
     assertThat(commit(second, 0)).isEqualTo(CommitOutcome.Aborted.TOO_SLOW);
+  }
+
+  @Test
+  void aCommitThatReadWhatALaterVersionWroteIsNotCertified() {
+    TransactionId second = new TransactionId(first.session(), 2);
+    long version = read(writer).version();
+    long[] key = {7};
+    Certificate writes = new Certificate(1, version, false, new long[0], key);
+    Certificate reads = new Certificate(2, version, false, key, new long[0]);
+
+    CommitOutcome ofWriter = cluster.ask(done -> writer.commit(first, 0, writes, done));
+    CommitOutcome ofReader = cluster.ask(done -> writer.commit(second, 0, reads, done));
+
+    assertThat(ofWriter).isInstanceOf(CommitOutcome.Committed.class);
+    assertThat(ofReader).isEqualTo(CommitOutcome.Aborted.NOT_CERTIFIED);
   }
 
   @Test
@@ -123,11 +139,11 @@ final class SessionTest {
   void aProxyThatWasCutOffLearnsWhatBecameOfEachCommit() {
     List<CommitOutcome> outcomes = new ArrayList<>();
     cluster.simulation.network().setTap((_, to, _) -> !to.equals("writer"));
-    writer.commit(first, 0, outcomes::add);
+    writer.commit(first, 0, null, outcomes::add);
     cluster.runMillis(20);
     long version = read(reader).commitVersion(first);
     cluster.simulation.network().setTap((from, _, _) -> !from.equals("writer"));
-    writer.commit(new TransactionId(first.session(), 2), 0, outcomes::add);
+    writer.commit(new TransactionId(first.session(), 2), 0, null, outcomes::add);
     cluster.runMillis(10_000);
     cluster.simulation.network().setTap((_, _, _) -> true);
 
@@ -254,7 +270,7 @@ final class SessionTest {
   }
 
   private CommitOutcome commit(TransactionId id, long fenceVersion) {
-    return cluster.ask(done -> writer.commit(id, fenceVersion, done));
+    return cluster.ask(done -> writer.commit(id, fenceVersion, null, done));
   }
 
   private long committed(TransactionId id) {

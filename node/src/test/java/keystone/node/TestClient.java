@@ -129,6 +129,7 @@ final class TestClient {
     session.commit(
         id,
         image().catalog().fenceVersion(),
+        null,
         outcome ->
             result.complete(outcome instanceof CommitOutcome.Committed done ? done.version() : 0L));
     return result;

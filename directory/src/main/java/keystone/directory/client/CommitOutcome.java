@@ -10,10 +10,12 @@ public sealed interface CommitOutcome {
     /** It was planned before the latest change to a fence or a key. */
     FENCE_CHANGED,
     SESSION_EXPIRED,
+    /** A primary had it aborted for staying pending too long. */
+    TOO_SLOW,
     /**
-     * A primary had it aborted for staying pending too long, or the leader refused its certificate.
+     * The leader refused its certificate. It does so too for one that a primary has had aborted.
      */
-    TOO_SLOW
+    NOT_CERTIFIED
   }
 
   /** The session expired so long ago that the directory no longer knows. */

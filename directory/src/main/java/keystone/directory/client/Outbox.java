@@ -282,12 +282,7 @@ final class Outbox {
     }
     while (!commits.isEmpty() && commits.peek().tick <= reply.number()) {
       Commit commit = commits.remove();
-      decide(
-          commit,
-          decisions,
-          commit.fenceVersion == fenceVersion
-              ? CommitOutcome.Aborted.TOO_SLOW
-              : CommitOutcome.Aborted.FENCE_CHANGED);
+      decide(commit, decisions, whyRefused(commit, fenceVersion));
     }
     deliverResults(reply);
   }
@@ -323,6 +318,15 @@ final class Outbox {
           decisions,
           known ? CommitOutcome.Aborted.SESSION_EXPIRED : new CommitOutcome.Unknown());
     }
+  }
+
+  private static CommitOutcome.Aborted whyRefused(Commit commit, long fenceVersion) {
+    if (commit.fenceVersion != fenceVersion) {
+      return CommitOutcome.Aborted.FENCE_CHANGED;
+    }
+    return commit.certificate == null
+        ? CommitOutcome.Aborted.TOO_SLOW
+        : CommitOutcome.Aborted.NOT_CERTIFIED;
   }
 
   private void list(Listing written) {
