@@ -14,9 +14,7 @@ import keystone.model.access.Action;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
-import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
-import keystone.model.column.VertexColumn;
 import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -26,9 +24,7 @@ import keystone.proxy.access.Clearance;
 import keystone.proxy.access.RawGraph;
 import keystone.proxy.access.WriteRights;
 import keystone.proxy.catalog.CatalogDraft;
-import keystone.proxy.catalog.CatalogLimits;
 import keystone.proxy.cluster.Snapshot;
-import keystone.proxy.commit.Certification;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
@@ -61,24 +57,18 @@ public final class Attempt implements Graph {
 
   private final AttemptCatalog catalog;
   private final AttemptReads reads;
+  private final TrackedReads tracked;
   private final @Nullable Present present;
   private final AttemptMemory memory;
   private final WriteSet writes = new WriteSet();
 
-  private ReadSource source;
   private long statementMillis;
   private int namesFound = Integer.MAX_VALUE;
-  private boolean hasRead;
-  private boolean hasReadOnlyRows = true;
   private boolean isRunning;
   private @Nullable Catalog answeredUnder;
   private @Nullable FinalChanges finalChanges;
-  private @Nullable SerializableRun serializable;
   private @Nullable EdgeIds edgeIds;
   private @Nullable SeenEdges seenEdges;
-
-  /** As of its first logged read. */
-  private int changesOfRights;
 
   /**
    * Takes over the caller's hold on the snapshot.
@@ -102,8 +92,7 @@ public final class Attempt implements Graph {
     this.catalog = new AttemptCatalog(snapshot.catalog(), this::snapshot);
     this.memory = new AttemptMemory(services.memory(), lifeline);
     this.reads = new AttemptReads(services, lifeline, memory.account, catalog, inputs, snapshot);
-    this.source =
-        speculation instanceof SpeculativeWrite write ? new PresumedReads(reads, write) : reads;
+    this.tracked = new TrackedReads(this, caller, catalog, memory, reads);
     this.present =
         snapshot.isOfCheckpoint()
             ? new Present(
@@ -126,6 +115,19 @@ public final class Attempt implements Graph {
 
   public @Nullable Speculation speculation() {
     return speculation;
+  }
+
+  public TrackedReads reads() {
+    return tracked;
+  }
+
+  AttemptMode mode() {
+    return mode;
+  }
+
+  /** Whether a statement has begun and not succeeded. */
+  boolean isRunning() {
+    return isRunning;
   }
 
   public Summary run(
@@ -180,16 +182,6 @@ public final class Attempt implements Graph {
     return speculation instanceof SpeculativeWrite write ? write.readSet() : List.of();
   }
 
-  /** Call it before the first read. */
-  public void makeSerializable() {
-    serializable = new SerializableRun(this::charge);
-  }
-
-  /** What the directory must check before these changes commit, if anything (W50). */
-  public @Nullable Certification certification(List<Change> changes) {
-    return serializable == null ? null : serializable.of(this, changes);
-  }
-
   /** The vertices that it leaves to be deleted in stages. */
   public Set<VertexId> stagedVertices() {
     return mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes)
@@ -200,72 +192,22 @@ public final class Attempt implements Graph {
   /** Comes before its statements. Every attempt looks anew, so this leaves it untouched. */
   public void requireUnused(IdempotencyKey key) {
     key.requireUnused(this);
-    hasRead = false;
+    tracked.forgetAny();
   }
 
   /**
    * Whether its first statement has neither read nor written, so that a new attempt loses nothing.
    */
   public boolean isUntouched() {
-    return !hasRead
+    return !tracked.hasAny()
         && writes.isEmpty()
         && memory.planCount() == 1
         && !(mode instanceof AttemptMode.Batched);
   }
 
-  /** Whether it has read no edge and made no scan. */
-  public boolean hasReadOnlyRows() {
-    return hasReadOnlyRows;
-  }
-
-  /** Lets it move to a later snapshot. Call it before the first read. */
-  public void logReads() {
-    if (speculation == null
-        && present == null
-        && (mode instanceof AttemptMode.ReadWrite || mode instanceof AttemptMode.AutoCommit)) {
-      changesOfRights = rights.changes();
-      source = new MovableReads(reads, new ReadLog(memory.account, lifeline));
-    }
-  }
-
-  /**
-   * Makes it one of a group's, whose writes are never blind (W40). Call it before the first read.
-   */
-  public void readOnlyFrom(SharedRows.Reads rows) {
-    source = rows;
-    writes.noteCatalogRead();
-  }
-
   @Override
   public boolean mayMove() {
-    return source instanceof MovableReads movable
-        && movable.areAllLogged()
-        && !catalog.hasDraft()
-        && stagedVertices().isEmpty();
-  }
-
-  /** Moves to a new snapshot, if it would have run in the same way there so far (I5). */
-  public boolean tryToMove() {
-    return source instanceof MovableReads movable
-        && movable.tryToMove(later ->
-            rights.changes() == changesOfRights
-                && catalog.looksLike(later)
-                // A statement keeps track of which of its own edges have expired.
-                && (!isRunning
-                    || writes.isEmpty()
-                    || later.expiries().equals(catalog().expiries())));
-  }
-
-  /** The read that has kept it from moving, or null. */
-  public @Nullable ChangedRead changedRead() {
-    return source instanceof MovableReads movable ? movable.changed() : null;
-  }
-
-  /** If it logs its reads, has something run once, before a read like one of an earlier attempt. */
-  public void before(ChangedRead read, Runnable action) {
-    if (source instanceof MovableReads movable) {
-      movable.before(read, action);
-    }
+    return tracked.mayMove();
   }
 
   /** Comes before a long wait, after which it reads no more. A snapshot holds flushes back. */
@@ -350,25 +292,12 @@ public final class Attempt implements Graph {
   }
 
   private Read openStored(ReadSpec planned, ReadInput input, Guess guess) {
-    return openUnder(writes, planned, input, guess);
+    return tracked.open(writes, planned, input, guess);
   }
 
   /** Reads the snapshot without its own changes. */
   Read openCommitted(ReadSpec planned, ReadInput input, Guess guess) {
-    return openUnder(new WriteSet(), planned, input, guess);
-  }
-
-  private Read openUnder(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {
-    lifeline.check();
-    hasRead = true;
-    if (joinsNewVertex(input)) {
-      return Read.of(null);
-    }
-    hasReadOnlyRows &= planned instanceof ReadSpec.Fetch;
-    return serializable == null
-        ? source.open(planned, input, overlay, guess)
-        : serializable.reads.note(
-            planned, input, catalog(), () -> source.open(planned, input, overlay, guess));
+    return tracked.open(new WriteSet(), planned, input, guess);
   }
 
   @Override
@@ -436,33 +365,30 @@ public final class Attempt implements Graph {
 
   @Override
   public void createTokens(List<String> labels, List<String> types, List<String> properties) {
-    makeTokens(
-        new SessionCommand.MakeTokens(labels, types, properties, caller.identity().team(), false));
+    newNames()
+        .make(
+            new SessionCommand.MakeTokens(
+                labels, types, properties, caller.identity().team(), false));
   }
 
   @Override
   public void createTokensForKeys(List<String> keys) {
-    makeTokens(
-        new SessionCommand.MakeTokens(List.of(), List.of(), keys, caller.identity().team(), true));
+    newNames()
+        .make(
+            new SessionCommand.MakeTokens(
+                List.of(), List.of(), keys, caller.identity().team(), true));
   }
 
   @Override
   public void createStampToken() {
-    makeTokens(
-        new SessionCommand.MakeTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP)));
+    newNames()
+        .make(
+            new SessionCommand.MakeTokens(
+                List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP)));
   }
 
-  private void makeTokens(SessionCommand.MakeTokens names) {
-    requireUpToDate();
-    writeGuard().naming(names);
-    CatalogLimits.check(names, services.directory().latestCatalog());
-    inputs.noteNewNames();
-    services.directory().call(names, lifeline).orThrow();
-    Catalog latest = services.directory().latestCatalog();
-    // Nothing in a checkpoint has a name that is made later.
-    if (present == null) {
-      catalog.learnNames(latest);
-    }
+  private NewNames newNames() {
+    return new NewNames(this, catalog, services.directory(), lifeline);
   }
 
   @Override
@@ -474,10 +400,9 @@ public final class Attempt implements Graph {
 
   @Override
   public void deleteInStages(VertexId vertex) {
-    if (serializable != null) {
+    if (tracked.areSerializable()) {
       throw SerializableRun.refusalOfStages();
     }
-
     if (!(mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes))) {
       throw new ValueTooLarge(
           "A vertex has too many edges to delete in one transaction. Run its DETACH DELETE as an auto-commit statement of its own");
@@ -502,9 +427,7 @@ public final class Attempt implements Graph {
 
   @Override
   public Management management() {
-    if (serializable != null) {
-      serializable.noteManagement();
-    }
+    tracked.noteManagement();
     return openManagement();
   }
 
@@ -516,9 +439,7 @@ public final class Attempt implements Graph {
 
   private Management openManagement() {
     requireUpToDate();
-    if (source instanceof MovableReads movable) {
-      movable.loseLog();
-    }
+    tracked.loseLog();
     return caller.management(this);
   }
 
@@ -567,17 +488,9 @@ public final class Attempt implements Graph {
     return inputs.random();
   }
 
-  /** Whether it asks for the edges of one pair, as MERGE does, and one end can have none yet. */
-  private boolean joinsNewVertex(ReadInput input) {
-    VertexColumn partners = input.partners();
-    return partners != null
-        && input.size() == 1
-        && (writes.isNewAndAlone(input.vertices().get(0)) || writes.isNewAndAlone(partners.get(0)));
-  }
-
   /** Comes before anything that an abort cannot undo, which needs rights that are confirmed. */
   public void requireUpToDate() {
-    if (source instanceof SharedRows.Reads) {
+    if (tracked.areShared()) {
       throw SharedRows.doesNotFit();
     }
     if (speculation != null) {

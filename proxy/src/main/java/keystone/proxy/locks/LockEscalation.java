@@ -106,7 +106,7 @@ public final class LockEscalation {
    *     change
    */
   public void prepare(Attempt attempt, List<Change> changes, boolean mayGiveWay) {
-    Certification certification = attempt.certification(changes);
+    Certification certification = attempt.reads().certification(changes);
     mayBeListed = false;
     passOthersLocks(attempt, changes);
     lockVertices(attempt, changes);

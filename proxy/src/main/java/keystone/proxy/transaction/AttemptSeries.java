@@ -5,14 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Isolation;
-import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
 import keystone.model.change.KeyUse;
-import keystone.model.io.Level;
 import keystone.proxy.access.AuditTrail;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
@@ -36,13 +33,8 @@ import keystone.proxy.management.LastingEffects;
 import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
-import keystone.proxy.retry.Conflict;
-import keystone.proxy.retry.NoRoom;
 import keystone.proxy.retry.RetryPolicy;
-import keystone.proxy.retry.RetryPolicy.Retry;
-import keystone.proxy.retry.RetryReason;
 import keystone.proxy.retry.StaleSnapshot;
-import keystone.proxy.schema.KeyRelease;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import org.jspecify.annotations.Nullable;
@@ -50,17 +42,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction's {@link Attempt}s. When one cannot go on at its snapshot, because it lost a
  * conflict or the cluster changed under it, the next replays the {@link History} at a new one, and
- * the client notices only the delay. Only this class changes the {@link Phase}.
+ * the client notices only the delay. {@link Tries} decides when. Only this class changes the {@link
+ * Phase}.
  */
 final class AttemptSeries {
-
-  /** Asked when a try has lost a conflict. */
-  interface Combining {
-    Combining NEVER = (_, _) -> false;
-
-    /** Whether the next try waits in a group's line (W40), and so needs no turn or lock. */
-    boolean takesOver(Conflict conflict, long ranNanos);
-  }
 
   final Lifeline lifeline;
   final TransactionMeter meter;
@@ -68,7 +53,7 @@ final class AttemptSeries {
   final History history;
   final ClientContext client;
   final Releases releases = new Releases();
-  final @Nullable IdempotencyKey idempotencyKey;
+  final TransactionKey key;
 
   private final TransactionServices services;
   private final GraphServices graph;
@@ -78,7 +63,6 @@ final class AttemptSeries {
   private Phase phase = Phase.Idle.INSTANCE;
   private Stake stake = Stake.None.INSTANCE;
   private long version;
-  private boolean hasCommand;
 
   AttemptSeries(
       TransactionServices services,
@@ -91,7 +75,7 @@ final class AttemptSeries {
     this.checkpoint = options.checkpoint();
     this.isolation = options.isolation();
     this.inputs = new Inputs(graph);
-    this.idempotencyKey = options.readOnly() ? null : keyOf(identity, options, graph);
+    this.key = new TransactionKey(identity, options, graph);
     long timeoutMillis =
         options.timeoutMillis() == TransactionOptions.DEFAULT_TIMEOUT
             ? services.limits().defaultTimeoutMillis()
@@ -108,24 +92,10 @@ final class AttemptSeries {
                 options.metadata()),
             lifeline,
             new RightsWatch(services.rights(), lifeline, identity, audit, clearance),
-            new AdministrativeCalls(options.readOnly(), idempotencyKey),
+            new AdministrativeCalls(options.readOnly(), key.idempotencyKey),
             new LastingEffects());
     this.history = new History(client.calls());
     this.meter = services.admission().open(identity.team(), lifeline);
-  }
-
-  private static @Nullable IdempotencyKey keyOf(
-      Identity identity, TransactionOptions options, GraphServices graph) {
-    IdempotencyKey key = IdempotencyKey.of(identity.team(), options.metadata());
-    return key == null
-            || identity.equals(Identity.ANONYMOUS)
-            || !graph.loop().level().has(Level.THIRD)
-        ? key
-        : key.following(identity.idIn(graph.directory().latestCatalog()));
-  }
-
-  boolean hasIdempotencyKey() {
-    return idempotencyKey != null;
   }
 
   /** The latest version that the transaction has read at or committed at, or 0. */
@@ -135,11 +105,6 @@ final class AttemptSeries {
 
   long memoryBytes() {
     return phase instanceof Phase.Begun begun ? begun.attempt().memoryBytes() : 0;
-  }
-
-  /** Even one that finds nothing to do uses up a key, since its repeat might find something. */
-  void noteCommand() {
-    hasCommand = true;
   }
 
   void noteVersion(long reached) {
@@ -162,50 +127,6 @@ final class AttemptSeries {
     stake.expectClient();
     if (phase instanceof Phase.ReadingEarly(_, SpeculativeRead read)) {
       read.expectAnotherStatement();
-    }
-  }
-
-  /** Does one statement or commit, on the current attempt or on as many new ones as it takes. */
-  <T> T untilItHolds(Supplier<T> work) {
-    return untilItHolds(work, Combining.NEVER);
-  }
-
-  <T> T untilItHolds(Supplier<T> work, Combining combining) {
-    meter.beginStep();
-    RetryPolicy retries = null;
-    IdempotencyKey.Unfinished awaited = null;
-    try {
-      while (true) {
-        long begunNanos = graph.loop().nowNanos();
-        try {
-          lifeline.check();
-          return work.get();
-        } catch (RetryReason reason) {
-          long ranNanos = graph.loop().nowNanos() - begunNanos;
-          if (reason instanceof Conflict lost) {
-            services
-                .management()
-                .activity()
-                .hotVertices()
-                .note(lost, client.identity().team(), graph.loop().epochMillis());
-          }
-          retries = retries == null ? new RetryPolicy(graph.loop()) : retries;
-          awaitRetry(retries, reason, ranNanos, combining);
-        } catch (IdempotencyKey.Unfinished unfinished) {
-          awaited = unfinished;
-          retries = null;
-          awaitFirstCall(unfinished);
-        } catch (KeyInTheWay refusal) {
-          retries = null;
-          awaitRelease(refusal);
-        }
-      }
-    } catch (KeystoneException e) {
-      // "Rolled back" would seem to be said of the first call too.
-      throw awaited != null && e.code() == ErrorCode.TIMED_OUT ? awaited : e;
-    } finally {
-      meter.endStep();
-      stake.endStep();
     }
   }
 
@@ -270,7 +191,7 @@ final class AttemptSeries {
     client.clearance().forgetNeeds();
     snapshot.hold();
     Attempt fresh = newAttempt(snapshot, null);
-    fresh.readOnlyFrom(rows);
+    fresh.reads().readOnlyFrom(rows);
     phase = new Phase.Running(fresh);
     return catchUp(fresh);
   }
@@ -322,7 +243,7 @@ final class AttemptSeries {
   /** Returns false if there are none. */
   boolean prepareWrites(Attempt current) {
     meter.stop();
-    List<Change> changes = finalChanges(current);
+    List<Change> changes = key.finalChanges(current);
     if (changes.isEmpty()) {
       return false;
     }
@@ -330,37 +251,16 @@ final class AttemptSeries {
     return true;
   }
 
-  /** With the record of its key, if it uses that up. */
-  List<Change> finalChanges(Attempt current) {
-    if (idempotencyKey != null) {
-      idempotencyKey.unmark(current);
-    }
-    boolean usesKey =
-        idempotencyKey != null
-            && (!current.writes().cancelsOut()
-                || (usesKeyForCommand() && !preparesKeyLast(current)));
-    return current.finalChanges().all(usesKey ? idempotencyKey : null);
-  }
-
-  /** A prepare would not outlast a constraint's build, or its fence (W9). */
-  boolean preparesKeyLast(Attempt current) {
-    return usesKeyForCommand() && current.draft().changesConstraints();
-  }
-
   /** Prepares the key's record alone, in an attempt that takes the current one's place. */
   PendingWrites.Claim prepareKey(KeyUse.@Nullable Build build) {
-    IdempotencyKey key = requireNonNull(idempotencyKey);
+    IdempotencyKey given = requireNonNull(key.idempotencyKey);
     release();
     Snapshot snapshot = graph.directory().awaitSnapshot(lifeline);
     Attempt alone = new Attempt(graph, client, inputs, snapshot, AttemptMode.READ_WRITE, null);
     phase = new Phase.Running(alone);
-    key.requireUnused(alone);
-    locks().prepare(alone, alone.finalChanges().all(key, build), history.isReplayable());
+    given.requireUnused(alone);
+    locks().prepare(alone, alone.finalChanges().all(given, build), history.isReplayable());
     return requireNonNull(locks().pending().claim());
-  }
-
-  private boolean usesKeyForCommand() {
-    return idempotencyKey != null && hasCommand;
   }
 
   /** The attempt in which a statement has just succeeded. */
@@ -377,7 +277,7 @@ final class AttemptSeries {
         && !(begun instanceof Phase.Released)
         && (!begun.attempt().writes().isEmpty()
             || begun.attempt().changesCatalog()
-            || usesKeyForCommand());
+            || key.isUsedByCommand());
   }
 
   /** Lets go of snapshots, memory and pending writes. It never blocks. */
@@ -392,65 +292,19 @@ final class AttemptSeries {
     services.watchdog().forget(lifeline);
   }
 
-  /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
-  private void awaitRetry(
-      RetryPolicy retries, RetryReason reason, long ranNanos, Combining combining) {
-    dropAttempt();
-    boolean mayRetry =
-        history.isReplayable()
-            && (!(reason instanceof NoRoom full) || meter.tryToWaitForRoom(full.isLasting()));
-    switch (mayRetry ? retries.next(reason, ranNanos) : new Retry.GiveUp()) {
-      case Retry.Now() -> {}
-      case Retry.After(long nanos) -> pause(nanos);
-      case Retry.Behind(Conflict conflict, long nanos) -> {
-        pause(nanos);
-        if (!combining.takesOver(conflict, ranNanos)) {
-          locks().escalate(conflict, ranNanos);
-        }
-      }
-      case Retry.GiveUp() -> {
-        release();
-        throw reason;
-      }
-    }
+  /** The next attempt is guarded against what made the earlier ones fail. */
+  void beginRetrying(RetryPolicy retries) {
     // Only a first failure leaves a version on request, and that one teaches nothing.
     if (phase instanceof Phase.Idle) {
       phase = new Phase.Retrying(retries);
     }
-    client.clearance().forgetNeeds();
-    services.outcomes().replays++;
   }
 
-  /** Returns when a repeat may look at its key again (W30). It holds nobody up meanwhile. */
-  private void awaitFirstCall(IdempotencyKey.Unfinished unfinished) {
-    if (!history.isReplayable()) {
-      throw unfinished;
-    }
-    dropAttempt();
-    release();
-    stake.giveWay();
-    lifeline.sleepForJob(IdempotencyKey.Unfinished.PAUSE_NANOS);
-    client.clearance().forgetNeeds();
+  Stake stake() {
+    return stake;
   }
 
-  /** Returns when the key has become an ordinary constraint (U12). It holds nobody up meanwhile. */
-  private void awaitRelease(KeyInTheWay refusal) {
-    KeyRelease.requireAllowed(refusal, graph.directory().latestImage());
-    dropAttempt();
-    release();
-    stake.giveWay();
-    meter.excuseStep();
-    try (Administration administration = client.services().administer()) {
-      new KeyRelease(administration, lifeline, client.identity().user())
-          .complete(refusal, releases::note);
-    }
-    if (!history.isReplayable()) {
-      throw new StaleSnapshot(ErrorCode.CONFLICT, "A label's key had to be released first");
-    }
-    client.clearance().forgetNeeds();
-  }
-
-  private void dropAttempt() {
+  void dropAttempt() {
     meter.stop();
     stake.abortWrites();
     releaseAttempt();
@@ -471,11 +325,6 @@ final class AttemptSeries {
     left.letGo();
   }
 
-  private void pause(long nanos) {
-    release();
-    RetryPolicy.pause(nanos, lifeline);
-  }
-
   /** Waits for a version, and begins an attempt at it. */
   private Attempt begin() {
     Snapshot snapshot =
@@ -493,7 +342,7 @@ final class AttemptSeries {
     // A snapshot is a point in the serial order, so one that only reads needs nothing more (W50).
     if (!(mode instanceof AttemptMode.ReadOnly)
         && isolationAt(snapshot) == Isolation.SERIALIZABLE) {
-      fresh.makeSerializable();
+      fresh.reads().makeSerializable();
     }
     return fresh;
   }
@@ -514,7 +363,7 @@ final class AttemptSeries {
       fresh.writes().noteCatalogRead();
     }
     if (retries.expectsLongRun()) {
-      fresh.logReads();
+      fresh.reads().logReads();
     }
     return fresh;
   }
@@ -525,10 +374,7 @@ final class AttemptSeries {
     requireRestored(fresh.snapshot().catalog(), fresh.speculation() != null);
     meter.start();
     stake.guide(fresh);
-    if (idempotencyKey != null) {
-      client.clearance().admitKey();
-      fresh.requireUnused(idempotencyKey);
-    }
+    key.requireUnused(fresh, client.clearance());
     history.replay(fresh);
     return fresh;
   }

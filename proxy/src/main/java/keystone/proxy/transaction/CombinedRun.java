@@ -99,7 +99,7 @@ final class CombinedRun implements Member.Work {
       Attempt attempt = attempts.beginInGroup(snapshot, reads);
       summary = statement.apply(attempt);
       attempt.writes().requireNoBreach();
-      List<Change> changes = attempts.finalChanges(attempt);
+      List<Change> changes = attempts.key.finalChanges(attempt);
       WriteSet holds = reads.holdsBeside(changes);
       hasWritten = !changes.isEmpty();
       return new Layer(
@@ -107,7 +107,7 @@ final class CombinedRun implements Member.Work {
           changes,
           attempt.finalChanges().sharesOf(changes),
           holds,
-          attempt.certification(changes));
+          attempt.reads().certification(changes));
     } finally {
       attempts.meter.stop();
       attempts.meter.setHoldsOthersUp(false);

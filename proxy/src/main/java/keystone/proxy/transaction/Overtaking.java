@@ -40,7 +40,8 @@ final class Overtaking {
         return;
       } catch (Conflict | TooOld reason) {
         if (moves == MOST_MOVES || !tryToOvertake(attempt, reason)) {
-          contested = attempt.changedRead() == null ? contested : attempt.changedRead();
+          contested =
+              attempt.reads().changedRead() == null ? contested : attempt.reads().changedRead();
           throw reason;
         }
       }
@@ -50,7 +51,7 @@ final class Overtaking {
   /** Has a new attempt lock its rows and move just before it reads what rivals keep changing. */
   void guide(Attempt fresh) {
     if (contested != null) {
-      fresh.before(contested, () -> catchUp(fresh));
+      fresh.reads().before(contested, () -> catchUp(fresh));
     }
   }
 
@@ -61,7 +62,7 @@ final class Overtaking {
 
   private void catchUp(Attempt attempt) {
     if (contested != null && attempt.mayMove()) {
-      locks.lockRowsIf(refused, contested.ageNanos(), attempt::tryToMove);
+      locks.lockRowsIf(refused, contested.ageNanos(), attempt.reads()::tryToMove);
     }
   }
 
@@ -84,7 +85,7 @@ final class Overtaking {
 
   private boolean tryToMove(Attempt attempt) {
     meter.start();
-    boolean moved = attempt.tryToMove();
+    boolean moved = attempt.reads().tryToMove();
     meter.stop();
     return moved;
   }

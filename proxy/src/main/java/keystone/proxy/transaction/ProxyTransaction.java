@@ -36,6 +36,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private final TransactionOptions options;
   private final Identity identity;
   private final AttemptSeries attempts;
+  private final Tries tries;
   private final AuditTrail audit;
   private final StatementBill bill;
   private final Forecast forecast;
@@ -68,6 +69,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     this.identity = identity;
     this.audit = new AuditTrail(identity, options.client().host(), this::id);
     this.attempts = new AttemptSeries(services, options, identity, audit, clearance);
+    this.tries = new Tries(services, attempts);
     this.bill =
         new StatementBill(
             services.management().activity().costs(), attempts.meter, loop, identity.team());
@@ -112,7 +114,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       lifeline.check();
       forecast.noteCommit();
       if (attempts.hasChanges()) {
-        attempts.untilItHolds(new TransactionCommit(attempts)::publish);
+        tries.untilItHolds(new TransactionCommit(attempts)::publish);
       }
       audit.committed();
     } catch (KeystoneException e) {
@@ -262,7 +264,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     audit.beginStatement(redactedText);
     allow(statement.kind());
     if (statement.isCommand()) {
-      attempts.noteCommand();
+      attempts.key.noteCommand();
     }
     if (statement.kind() != Kind.READ) {
       attempts.meter.noteWriting();
@@ -279,8 +281,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     try {
       StatementRun run =
           new StatementRun(attempts, forecast, statement, parameters, startMillis, rows, commit);
-      summary =
-          attempts.untilItHolds(run, writes ? run::tryToCombine : AttemptSeries.Combining.NEVER);
+      summary = tries.untilItHolds(run, writes ? run::tryToCombine : Tries.Combining.NEVER);
     } catch (NoMoreRowsWanted e) {
       if (statement.kind() != Kind.READ) {
         throw e;
@@ -319,7 +320,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
           ? AttemptMode.READ_ONLY
           : new AttemptMode.AutoCommit(commit.deletes());
     }
-    if (attempts.hasIdempotencyKey()) {
+    if (attempts.key.isGiven()) {
       throw KeystoneException.unsupported(
           "An idempotency key for a statement that commits in batches");
     }

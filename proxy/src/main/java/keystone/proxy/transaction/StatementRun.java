@@ -52,7 +52,7 @@ final class StatementRun implements Supplier<Summary> {
     this.speculates =
         writes
             ? forecast.trySpeculativeWrite()
-            : forecast.isAlone() && !statement.runsInBatches() && !attempts.hasIdempotencyKey();
+            : forecast.isAlone() && !statement.runsInBatches() && !attempts.key.isGiven();
   }
 
   /** Whether it may leave its transaction something to commit. */
@@ -125,7 +125,7 @@ final class StatementRun implements Supplier<Summary> {
     long locksBefore = attempt.writes().lockCount();
     attempts.meter.start();
     Summary summary = attempt.run(statement, parameters, startMillis, rows);
-    hasReadOnlyRows = attempt.hasReadOnlyRows();
+    hasReadOnlyRows = attempt.reads().hasReadOnlyRows();
     if (attempt.speculation() instanceof SpeculativeWrite write) {
       if (attempts.prepareWrites(attempt)) {
         write.notePrepared(attempt.writes());

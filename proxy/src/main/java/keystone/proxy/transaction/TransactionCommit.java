@@ -29,7 +29,7 @@ final class TransactionCommit {
   TransactionCommit(AttemptSeries attempts) {
     this.attempts = attempts;
     this.client = attempts.client;
-    this.deletes = new StagedDeletes(attempts.idempotencyKey);
+    this.deletes = new StagedDeletes(attempts.key.idempotencyKey);
     this.guard = new SettingGuard(client.services().loop(), client.services().directory());
   }
 
@@ -90,7 +90,7 @@ final class TransactionCommit {
       attempts.meter.excuseStep();
       return client.publish(
           draft,
-          attempts.preparesKeyLast(attempt)
+          attempts.key.isPreparedLast(attempt)
               ? () -> commit.publishWithKey(attempts::prepareKey, attempts::release)
               : commit::publishAlone);
     }
