@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import keystone.acceptance.Keystone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,12 +14,18 @@ import org.junit.jupiter.api.io.TempDir;
  * The README's first command, which is also the main job at a small size, from a release archive.
  */
 class DemoTest {
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^:#)]+)[#)]");
+
   @Test
   void findsFraudAndGetsEveryAnswerRight(@TempDir Path scratch) throws IOException {
     String archive = Keystone.run("release", scratch).succeeded().out().strip();
     Path elsewhere = Files.createDirectory(scratch.resolve("another folder"));
     Keystone.runProgram("tar", "", "-xzf", archive, "-C", elsewhere, "--strip-components=1")
         .succeeded();
+    String readme = Files.readString(elsewhere.resolve("README.md"));
+    assertThat(RELATIVE_LINK.matcher(readme).results().map(link -> link.group(1)))
+        .isNotEmpty()
+        .allSatisfy(target -> assertThat(elsewhere.resolve(target)).exists());
     Path launcher = elsewhere.resolve("keystone");
     assertThat(Keystone.runProgram(launcher, "", "test").err()).contains("needs a checkout");
 
