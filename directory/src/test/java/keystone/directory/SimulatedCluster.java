@@ -51,6 +51,7 @@ final class SimulatedCluster {
   private final Map<String, SimDisk> disks = new HashMap<>();
   private final Map<String, StandInNode> nodes = new TreeMap<>();
   private final Map<Integer, DirectoryCore> cores = new TreeMap<>();
+  private final Map<Integer, ReplicatedLog> logs = new TreeMap<>();
   private final AdminClient admin;
 
   /** That of the processes which start from now on. */
@@ -90,6 +91,7 @@ final class SimulatedCluster {
     process.setClockError(clockErrorMillis);
     ReplicatedLog log =
         group.join(position, process, () -> process.isAlive() && !process.isPaused());
+    logs.put(position, log);
     cores.put(
         position,
         DirectoryCore.start(
@@ -154,6 +156,10 @@ final class SimulatedCluster {
 
   DirectoryCore core(int position) {
     return requireNonNull(cores.get(position));
+  }
+
+  ReplicatedLog log(int position) {
+    return requireNonNull(logs.get(position));
   }
 
   /** Why the directory does not serve. It fails if it does. */

@@ -41,6 +41,7 @@ public final class MemoryLogGroup {
   private IntToDoubleFunction lossShares = _ -> 0;
   private @Nullable Member leader;
   private boolean takesSnapshots = true;
+  private boolean keepsTimeouts;
 
   public MemoryLogGroup(int size) {
     this(size, (_, _) -> {});
@@ -85,6 +86,14 @@ public final class MemoryLogGroup {
     takesSnapshots = false;
   }
 
+  /**
+   * Has each member wait out its own election timeout, and refuse pre-votes until then. Otherwise
+   * all wait equally briefly, which gives more elections.
+   */
+  public void keepTimeouts() {
+    keepsTimeouts = true;
+  }
+
   /** Sets what the member at each position reports of its packets. The model itself loses none. */
   public void setLossShares(IntToDoubleFunction shares) {
     lossShares = shares;
@@ -123,6 +132,7 @@ public final class MemoryLogGroup {
     private long leaderSeenNanos;
     private long lastAppendNanos;
     private long syncNanos;
+    private long timeoutNanos = ELECTION_NANOS;
 
     Member(int position, Loop loop, BooleanSupplier reachable, StoredLog folder) {
       this.position = position;
@@ -236,7 +246,9 @@ public final class MemoryLogGroup {
     }
 
     @Override
-    public void setElectionTimeout(int millis, int extraVoteMillis) {}
+    public void setElectionTimeout(int millis, int extraVoteMillis) {
+      timeoutNanos = MILLISECONDS.toNanos(millis);
+    }
 
     @Override
     public void standForElection() {
@@ -320,14 +332,36 @@ public final class MemoryLogGroup {
     }
 
     private void poll() {
-      long patienceNanos = knownLeader == position && !takesPart() ? UNAWARE_NANOS : ELECTION_NANOS;
-      if (!hearLeader() && loop.nowNanos() - leaderSeenNanos >= patienceNanos) {
+      if (!hearLeader() && hasTimedOut()) {
         follow(NOBODY);
-        if (leader == null || !leader.leads()) {
+        if ((leader == null || !leader.leads()) && (!keepsTimeouts || winsPreVote())) {
           elect();
         }
       }
       after(POLL_NANOS / 2 + loop.random().nextLong(POLL_NANOS), this::poll);
+    }
+
+    private boolean hasTimedOut() {
+      long usualNanos = keepsTimeouts ? timeoutNanos : ELECTION_NANOS;
+      return loop.nowNanos() - leaderSeenNanos
+          >= (knownLeader == position && !takesPart() ? UNAWARE_NANOS : usualNanos);
+    }
+
+    /** After a refusal, it waits for another timeout. */
+    private boolean winsPreVote() {
+      leaderSeenNanos = loop.nowNanos();
+      int backers = 0;
+      for (Member other : members.values()) {
+        if (!takesPart() || !other.takesPart()) {
+          continue;
+        }
+        if (!other.isAheadOf(this) && (other.knownLeader == NOBODY || other.hasTimedOut())) {
+          backers++;
+        } else if (other.term == term) {
+          other.later(() -> requireNonNull(other.machine).refusedPreVote(position));
+        }
+      }
+      return backers > size / 2;
     }
 
     /** Takes the leader's log and what it has applied, if there is one to hear. */

@@ -113,5 +113,11 @@ public interface ReplicatedLog {
 
     /** This member has refused its vote to a candidate whose log is shorter than its own. */
     void refusedCandidate();
+
+    /**
+     * The election timeout has run out at another member of this term, and this one has refused to
+     * back it: its own timeout is still running, or its log is longer. No term has risen.
+     */
+    void refusedPreVote(int candidate);
   }
 }

@@ -83,6 +83,12 @@ public final class SlowMembers implements RollCall.Listener {
     return history.conduct(loop.nowNanos()).isWorthRemedy();
   }
 
+  /** Whether a member has left this one unanswered for so long, not counting this one's stalls. */
+  boolean hasBeenSilent(int position, long nanos) {
+    PeerHealth member = health.get(position);
+    return member.isBroken() || (member.isOverdue() && member.delayNanos() >= nanos);
+  }
+
   /** A follower's lapses, and the end of a deposed leader's, show what a leader's will be like. */
   private void noteLapses() {
     for (int position = 0; position < health.size(); position++) {

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * the storage nodes. Once a quorum accuses, the first of them after the leader stands, so that the
  * vote is not split. An election is always safe, so a wrong guess costs only its few milliseconds,
  * and lengthens the {@link ElectionTimeout}.
+ *
+ * <p>Members differ in how long they wait, and the most patient one may hold the longest log or the
+ * deciding vote. So one that refuses a candidate, and has no leader to show for it, stands (T15).
  */
 public final class Succession implements RollCall.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -43,6 +46,8 @@ public final class Succession implements RollCall.Listener {
   /** By then the election timeout has taken over. */
   private static final int MAX_PROBES = MARGINS_PER_TIMEOUT * PROBES_PER_MARGIN;
 
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(ElectionTimeout.SHORTEST_MILLIS);
+
   private final Loop loop;
   private final RollCall rollCall;
   private final ReplicatedLog log;
@@ -50,11 +55,16 @@ public final class Succession implements RollCall.Listener {
   private final SlowMembers slowMembers;
   private final CoreShortage shortage;
   private final BooleanSupplier isCutOffFromNodes;
+
+  /** Those whose pre-votes this member has refused since it last heard from a leader. */
+  private final BitSet timedOut = new BitSet();
+
   private int leader = ReplicatedLog.NOBODY;
+  private boolean ledLast;
   private @Nullable Watch watch;
   private long leaderSinceNanos;
   private int leadersTimeoutMillis;
-  private long accusedTerm;
+  private long timedOutTerm;
   private long yieldedTerm;
   private long stoodInTerm;
   private long takeovers;
@@ -98,6 +108,10 @@ public final class Succession implements RollCall.Listener {
 
   public void leaderChanged(int next) {
     leader = next;
+    if (next != ReplicatedLog.NOBODY) {
+      ledLast = next == rollCall.self();
+      timedOut.clear();
+    }
     leadersTimeoutMillis = 0;
     slowMembers.leaderChanged(next);
     leaderSinceNanos = loop.nowNanos();
@@ -144,11 +158,39 @@ public final class Succession implements RollCall.Listener {
   }
 
   /**
-   * The accuser that stood has a shorter log than this member, which therefore stands in its place.
-   * The late leader has the longest log of all, but never accused.
+   * A candidate has a shorter log than this member, which therefore stands in its place. The
+   * deposed leader has the longest log of all, but waits, or a late one would win again.
    */
   public void refusedCandidate() {
-    if (accusedTerm != 0 && log.term() == accusedTerm + 1) {
+    if (!ledLast) {
+      log.standForElection();
+    }
+  }
+
+  /** As {@link ReplicatedLog.Machine#refusedPreVote}. */
+  public void refusedPreVote(int candidate) {
+    if (timedOutTerm != log.term()) {
+      timedOutTerm = log.term();
+      timedOut.clear();
+    }
+    if (!ledLast) {
+      timedOut.set(candidate);
+      standIfLeaderless();
+    }
+  }
+
+  /** A member may time out only because it stood still itself, so this one must agree. */
+  private void standIfLeaderless() {
+    if (!timedOut.isEmpty()
+        && timedOutTerm == log.term()
+        && 1 + timedOut.cardinality() >= rollCall.quorum()
+        && (leader == ReplicatedLog.NOBODY || slowMembers.hasBeenSilent(leader, SILENCE_NANOS))) {
+      if (stoodInTerm != log.term()) {
+        stoodInTerm = log.term();
+        takeovers++;
+        LOG.warn("Standing for election: this member hears no leader, and another has timed out");
+      }
+      timedOut.clear();
       log.standForElection();
     }
   }
@@ -181,8 +223,11 @@ public final class Succession implements RollCall.Listener {
   }
 
   private void note(RollCall.Member member, RollCall.Report report) {
-    leadersTimeoutMillis =
-        member.position == leader ? report.timeoutMillis() : leadersTimeoutMillis;
+    if (member.position == leader) {
+      leadersTimeoutMillis = report.timeoutMillis();
+      timedOut.clear();
+    }
+    standIfLeaderless();
     if (report.successor() != ReplicatedLog.NOBODY && report.term() == log.term()) {
       takeTransfer(report.successor());
     }
@@ -198,9 +243,8 @@ public final class Succession implements RollCall.Listener {
     }
   }
 
-  /** The others are ready to stand in the successor's place, should its log be short (T14). */
+  /** Should the successor's log be short, the member that refuses it stands instead (T14). */
   private void takeTransfer(int successor) {
-    accusedTerm = log.term();
     if (successor == rollCall.self() && stoodInTerm != log.term()) {
       stoodInTerm = log.term();
       takeovers++;
@@ -240,7 +284,6 @@ public final class Succession implements RollCall.Listener {
     boolean news = accused && !watch.accusers.get(self);
     watch.accusers.set(self, accused);
     if (news) {
-      accusedTerm = watch.term;
       rollCall.ask();
     }
     if (isNextInLine(watch) && stoodInTerm != watch.term) {

@@ -64,6 +64,7 @@ final class RaftRun extends StateMachineAdapter {
   private int electionMillis = ElectionTimeout.SHORTEST_MILLIS;
   private LogEnd applied = LogEnd.NONE;
   private long leadingTerm;
+  private long followedTerm;
   private boolean following;
   private boolean stopped;
   private volatile boolean started;
@@ -169,8 +170,11 @@ final class RaftRun extends StateMachineAdapter {
           request,
           response -> {
             reply.accept(response);
-            if (!stopped && isRefusalOfAShortLog(request, response)) {
-              machine.refusedCandidate();
+            if (!stopped
+                && request instanceof RpcRequests.RequestVoteRequest vote
+                && response instanceof RpcRequests.RequestVoteResponse answer
+                && !answer.getGranted()) {
+              reportRefusal(vote);
             }
           });
     }
@@ -202,18 +206,21 @@ final class RaftRun extends StateMachineAdapter {
     }
   }
 
-  private boolean isRefusalOfAShortLog(Message request, Message response) {
-    return request instanceof RpcRequests.RequestVoteRequest vote
-        && response instanceof RpcRequests.RequestVoteResponse answer
-        && !vote.getPreVote()
-        && !answer.getGranted()
-        && vote.getTerm() == term()
-        && files.term().getVotedFor().isEmpty();
+  /** A pre-vote names the term that its sender would begin. */
+  private void reportRefusal(RpcRequests.RequestVoteRequest vote) {
+    if (vote.getPreVote()) {
+      PeerId candidate = PeerId.parsePeer(vote.getServerId());
+      if (candidate != null && vote.getTerm() == term() + 1) {
+        machine.refusedPreVote(RpcPlugin.position(candidate.getEndpoint()));
+      }
+    } else if (vote.getTerm() == term() && files.term().getVotedFor().isEmpty()) {
+      machine.refusedCandidate();
+    }
   }
 
   /** Skips the election timeout, unless this member has just voted in an election under way. */
   void standForElection() {
-    if (!started || (!following && !files.term().getVotedFor().isEmpty())) {
+    if (!started || (followedTerm != term() && !files.term().getVotedFor().isEmpty())) {
       return;
     }
     String self = node.getNodeId().getPeerId().toString();
@@ -353,6 +360,7 @@ final class RaftRun extends StateMachineAdapter {
     int leader = RpcPlugin.position(context.getLeaderId().getEndpoint());
     onLoop(() -> {
       following = true;
+      followedTerm = context.getTerm();
       machine.leaderChanged(leader);
     });
   }
