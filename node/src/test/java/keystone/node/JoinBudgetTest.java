@@ -2,6 +2,7 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -12,7 +13,7 @@ import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.Placement;
 import org.junit.jupiter.api.Test;
 
-/** A primary's joins share one bound on bytes, which a node that never answers must not use up. */
+/** A primary's joins share one bound on bytes, which a join that only waits must not use up. */
 final class JoinBudgetTest {
   private static final int PARTITIONS = 24;
 
@@ -42,6 +43,36 @@ final class JoinBudgetTest {
         .filter(copy -> !stuck.involves(copy.node()))
         .forEach(copy -> cluster.machineOf(copy).restart());
     cluster.runFor(5_000);
+
+    assertThat(cluster.image().liveCopies(cluster.image().placement(other.partition())))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void norDoesAMoveOfOneThatWaitsForItsCaches() {
+    Placement moved = cluster.image().placement(0);
+    Placement other =
+        cluster.image().placements().stream()
+            .filter(at -> at.primary().equals(moved.primary()) && at.partition() != 0)
+            .findFirst()
+            .orElseThrow();
+    fillLog(0);
+    cluster.simulation.runUntil(() -> !cluster.objects().isEmpty(), Duration.ofMinutes(20));
+    cluster.runFor(1_000);
+    fillLog(0);
+    cluster.machines.stream()
+        .filter(machine -> machine.node.replicas().get(0).copy() == null)
+        .forEach(spare -> spare.blobsReachable = false);
+    SimCluster.Machine spare = cluster.movePrimaryToASpare(0);
+    cluster.runFor(2_000);
+
+    other.inSync().stream()
+        .skip(1)
+        .map(cluster::machineOf)
+        .filter(machine -> !machine.equals(spare))
+        .limit(1)
+        .forEach(SimCluster.Machine::restart);
+    cluster.runFor(2_500);
 
     assertThat(cluster.image().liveCopies(cluster.image().placement(other.partition())))
         .isEqualTo(3);

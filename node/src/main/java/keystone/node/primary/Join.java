@@ -49,7 +49,7 @@ final class Join {
   private final int joinerNode;
   private final PeerNode peer;
   private final JoinOffer offer;
-  private final int reservedBytes;
+  private int reservedBytes;
   private Phase phase = Phase.OFFERED;
   private int serial;
   private byte[] image = {};
@@ -69,11 +69,6 @@ final class Join {
     this.offer = new JoinOffer(primary.partition(), primary.epoch(), attempt, peer.process(), warm);
     this.reservedBytes = primary.log().sizeBytes();
     peer.send(offer);
-  }
-
-  /** The size of the log when the join began. */
-  int reservedBytes() {
-    return reservedBytes;
   }
 
   @Nullable Follower follower() {
@@ -129,7 +124,15 @@ final class Join {
   void release() {
     if (!released) {
       released = true;
-      node.joins().release(this);
+      node.joins().release(1, reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  private void releaseBytes() {
+    if (reservedBytes > 0) {
+      node.joins().release(0, reservedBytes);
+      reservedBytes = 0;
     }
   }
 
@@ -189,6 +192,10 @@ final class Join {
       phase = Phase.CATCHING_UP;
       release();
       return;
+    }
+    if (follower.isCold()) {
+      // Warming may take minutes, and the log has been sent.
+      releaseBytes();
     }
     boolean wouldDelayWrites = peer.health().isLate() && !node.joins().isBlocked(primary);
     if (phase == Phase.CATCHING_UP && !follower.isCold() && !wouldDelayWrites) {

@@ -78,10 +78,10 @@ final class Joins {
     }
   }
 
-  /** The join has ended, or has caught up and only waits for its node to return. */
-  void release(Join join) {
-    running--;
-    runningBytes -= join.reservedBytes();
+  /** A join has ended, or has caught up and only waits. */
+  void release(int joins, int bytes) {
+    running -= joins;
+    runningBytes -= bytes;
     if (!blocked.isEmpty() || !others.isEmpty()) {
       node.requestRound();
     }
