@@ -80,7 +80,7 @@ public final class DirectoryServer implements Server, Monitored {
               log,
               settings.position(),
               settings.shape(),
-              stolen::percent);
+              stolen);
       CompletableFuture.runAsync(core::begin, loop).join();
       listen(settings, loops.subList(0, settings.threads()), log, core);
       return new DirectoryServer(loops, log, core, lock);

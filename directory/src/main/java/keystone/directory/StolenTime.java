@@ -7,13 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import keystone.directory.consensus.HostSteal;
 import keystone.runtime.Loop;
 
 /**
  * How much of the processor time that this machine has lately needed its host has withheld, as
  * Linux counts it. It is zero on real hardware, and where the system does not say.
  */
-final class StolenTime {
+final class StolenTime implements HostSteal {
   private static final Path COUNTERS = Path.of("/proc/stat");
   private static final long SAMPLE_MILLIS = 500;
 
@@ -30,12 +31,20 @@ final class StolenTime {
 
   private long stolenTicks;
   private long neededTicks;
-  private double share;
-  private volatile int percent;
+  private double sufferedShare;
+  private double meanStolenTicks;
+  private double meanNeededTicks;
+  private volatile int sufferedPercent;
+  private volatile int expectedPercent = 100;
 
-  /** Any thread may call. */
-  int percent() {
-    return percent;
+  @Override
+  public int sufferedPercent() {
+    return sufferedPercent;
+  }
+
+  @Override
+  public int expectedPercent() {
+    return expectedPercent;
   }
 
   /** Samples from now on. Call it on that loop, which should be one that no query waits for. */
@@ -43,7 +52,8 @@ final class StolenTime {
     try (BufferedReader lines = Files.newBufferedReader(COUNTERS)) {
       note(String.valueOf(lines.readLine()));
     } catch (IOException unsaid) {
-      percent = 0;
+      sufferedPercent = 0;
+      expectedPercent = 0;
     }
     loop.schedule(MILLISECONDS.toNanos(SAMPLE_MILLIS), () -> watch(loop));
   }
@@ -56,13 +66,22 @@ final class StolenTime {
     long[] ticks = Arrays.stream(line.split(" +")).skip(1).mapToLong(Long::parseLong).toArray();
     long needed = Arrays.stream(ticks, 0, STEAL + 1).sum() - ticks[IDLE] - ticks[IO_WAIT];
     if (neededTicks != 0) {
-      // An idle machine loses much of the little that it needs, and that delays nobody.
-      double latest =
-          (double) (ticks[STEAL] - stolenTicks) / Math.max(needed - neededTicks, TICKS_OF_ONE_CORE);
-      share += (Math.clamp(latest, 0, 1) - share) / SAMPLES_IN_MEAN;
-      percent = (int) Math.round(100 * share);
+      noteSample(ticks[STEAL] - stolenTicks, needed - neededTicks);
     }
     stolenTicks = ticks[STEAL];
     neededTicks = needed;
+  }
+
+  private void noteSample(long stolen, long needed) {
+    double suffered = (double) stolen / Math.max(needed, TICKS_OF_ONE_CORE);
+    sufferedShare += (Math.clamp(suffered, 0, 1) - sufferedShare) / SAMPLES_IN_MEAN;
+    sufferedPercent = (int) Math.round(100 * sufferedShare);
+
+    meanStolenTicks += (stolen - meanStolenTicks) / SAMPLES_IN_MEAN;
+    meanNeededTicks += (needed - meanNeededTicks) / SAMPLES_IN_MEAN;
+    // The counter may be just short of its next tick, so a machine that needed none shows nothing.
+    double unseen = 1.0 / SAMPLES_IN_MEAN;
+    double expected = (meanStolenTicks + unseen) / (meanNeededTicks + unseen);
+    expectedPercent = (int) Math.round(100 * Math.clamp(expected, 0, 1));
   }
 }

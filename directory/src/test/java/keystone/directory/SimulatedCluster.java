@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import keystone.directory.client.AdminClient;
 import keystone.directory.client.ProxySession;
+import keystone.directory.consensus.HostSteal;
 import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.model.io.Level;
@@ -45,6 +46,9 @@ final class SimulatedCluster {
 
   /** What each member's host withholds. */
   final int[] stolenPercents = new int[3];
+
+  /** The members that count it themselves instead, by position. */
+  final Map<Integer, StolenTime> stolenTimes = new TreeMap<>();
 
   private final ClusterShape shape;
   private final Map<String, SimProcess> processes = new TreeMap<>();
@@ -94,8 +98,23 @@ final class SimulatedCluster {
     logs.put(position, log);
     cores.put(
         position,
-        DirectoryCore.start(
-            process, process, members, log, position, shape, () -> stolenPercents[position]));
+        DirectoryCore.start(process, process, members, log, position, shape, stealOf(position)));
+  }
+
+  private HostSteal stealOf(int position) {
+    return new HostSteal() {
+      @Override
+      public int sufferedPercent() {
+        StolenTime counted = stolenTimes.get(position);
+        return counted == null ? stolenPercents[position] : counted.sufferedPercent();
+      }
+
+      @Override
+      public int expectedPercent() {
+        StolenTime counted = stolenTimes.get(position);
+        return counted == null ? stolenPercents[position] : counted.expectedPercent();
+      }
+    };
   }
 
   StandInNode startNode(String name, String zone) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntSupplier;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Slowness;
 import keystone.wire.health.Thresholds;
@@ -40,7 +39,7 @@ public final class LeadTransfer {
   private final RollCall rollCall;
   private final ReplicatedLog log;
   private final SlowMembers slowMembers;
-  private final IntSupplier stolenPercent;
+  private final HostSteal steal;
   private final Pausable rounds;
   private int successor = ReplicatedLog.NOBODY;
   private long tenureNanos = LEAST_TENURE_NANOS;
@@ -52,13 +51,13 @@ public final class LeadTransfer {
       RollCall rollCall,
       ReplicatedLog log,
       SlowMembers slowMembers,
-      IntSupplier stolenPercent,
+      HostSteal steal,
       Pausable rounds) {
     this.loop = loop;
     this.rollCall = rollCall;
     this.log = log;
     this.slowMembers = slowMembers;
-    this.stolenPercent = stolenPercent;
+    this.steal = steal;
     this.rounds = rounds;
     notBeforeNanos = loop.nowNanos();
     electedAtNanos = notBeforeNanos - 2 * tenureNanos;
@@ -89,7 +88,7 @@ public final class LeadTransfer {
   }
 
   private void review() {
-    int ownPercent = stolenPercent.getAsInt();
+    int ownPercent = steal.sufferedPercent();
     if (ownPercent < CROWDED_PERCENT
         || log.leadingTerm() == 0
         || loop.nowNanos() - notBeforeNanos < 0

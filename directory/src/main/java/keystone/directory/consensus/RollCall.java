@@ -37,7 +37,7 @@ public final class RollCall implements Receiver {
    * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
    * @param levels those that its build supports
    * @param patienceNanos as {@link SlowMembers#nodePatienceNanos} gives it, or 0 unless it leads
-   * @param stolenPercent what its host withholds of the time that it needs. It is 100 below format
+   * @param stolenPercent as {@link HostSteal#expectedPercent} gives it. It is 100 below format
    *     level 3, so that no such member is preferred
    * @param successor as {@link LeadTransfer#successor} gives it
    */
