@@ -109,6 +109,24 @@ On the 11 machines the lead passed there and back within 19 s, while the members
 
 The 96 machines' one election without an accusation came in the second in which a profiler was attached to all three members.
 
+### A fair comparison
+
+[On 48 machines](wide-switches.md#the-same-shape-with-a-lighter-leader) the lead passed five times in ten minutes. Steal was counted as a share of the time needed, *or of one core if that was more*, so that an idle leader would stay. But a follower
+needs far less than a core. At 0.15 cores, on a host that withholds 40% of what anyone needs, it reported 10% against the leader's 40. The replay above missed that, because it used storage nodes' samples for all three members.
+
+A follower now reports the share of its own needs, and only the leader's own figure has the floor. We ran the simulated directory with made-up counters, for five minutes at each of 20 seeds. A leader needed one core and a follower 0.15.
+Each host's share was log-normal, capped at 65%, and forgot its past in 30 s. Each cell has the figure before and after.
+
+| The hosts' median share, and the spread of its logarithm | Elections in five minutes | Those to a host that was not twice as good | The leader's mean share, % |
+|---|---|---|---|
+| 15%, 0.8 | 2.3, 1.95 | 0.3, 0 | 13.5, 13.3 |
+| 28%, 0.5 | 4.65, 2.45 | 3.05, 0 | 24.8, 24.3 |
+| 40%, 0.15 | 4.1, 0 | 4.1, 0 | 39.1, 40.5 |
+| 15%, 0.8, and a follower loses half as much again, as by waking more often | 2.3, 1.8 | 0.3, 0 | 13.5, 14.0 |
+
+So the needless elections are gone, and **about two in five minutes remain where hosts differ widely.** Each of those at least halves the leader's loss, and we keep them, although the test on 96 machines asks for no election.
+The model takes it that a host withholds the same share whatever a machine needs. We have no samples that confirm it.
+
 ## Left
 
 - Among 1,000 nodes the heartbeats are 10,000 packets a second each way. With 200 proxies and 4 ms, the formula adds 13,000 for ticks, where there were over 44,000. That shape was not simulated.

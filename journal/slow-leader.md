@@ -160,6 +160,28 @@ All but the third row were measured with the first, second and fourth cures toge
 The 253 ms are P10d's: noise had made a follower think itself short of cores, so it gave the leader 2 s, and Raft's timeout came first. We did not trace the other two, and the older build took 97 and 98 ms with those seeds.
 **So the bound of 100 ms holds for most seeds, and not for all.** With a paused storage node, six seeds gave 30 to 67 ms, against 60 to 83 in the older build.
 
+## A patient follower
+
+[On 48 machines](wide-switches.md#the-same-shape-with-a-lighter-leader), cutting off the leader's zone stopped everything for 3.5 s. One follower was short of cores (P10d), and so had a Raft timeout of 2.4 s.
+
+We had put it down to that member's longer log, but **the log does not matter.** JRaft refuses every pre-vote while its own timeout is running, so the patient follower holds up the other one either way. Nor could T5 help.
+The quick follower's Raft forgets the leader after 150 ms, and with that its accusation ends, long before the patient one accuses at 2 s. So the two never accuse together. A member that has just started, with its 1.2 s, does the same if no proxy is waiting.
+The model of Raft had hidden all of this, since it ignored the members' timeouts and had no pre-vote. It now has both, for the tests that ask.
+
+| Option | Why, or why not |
+|---|---|
+| Drop P10d's margin once the other follower accuses | A leader's stall of 60 ms would then cost an election on every noisy host, which P10d is there to prevent. Not built |
+| A member that has lost its leader says so in the roll call | It needs a new field, and so would not work before a cluster reaches level 3. Not built |
+| Stand on refusing a real vote, without having accused | Built, but it is not enough: the quick follower never gets past the pre-vote |
+| Stand on refusing a pre-vote, if the leader has not answered this member for 150 ms either (T15) | Built. Nothing new is sent. The 150 ms leave out the member's own stalls, so the more it is starved, the longer it waits |
+
+| From the leader's pause to its successor, with one follower short of cores | Before | After |
+|---|---|---|
+| `PatientFollowerTest`, with either log the longer, until a commit | 2.37 to 2.54 s | Under 0.5 s |
+| Three real, idle members, six times each. One follower had been stopped for 30 ms in every 35 | 2.42 to 2.54 s | 0.20 to 0.28 s |
+
+**If both followers are short of cores, a silent leader still gets over 2 s.** Neither can then tell it from a leader that shares their trouble. The cure has not run on many machines.
+
 ## What the directory costs
 
 At 1,500 traversals a second on one machine the three members used 1.17 cores. At 11,000 on twelve they used 0.61, or 6% of all servers' CPU. The cost is that of rounds, whose number is paced, and not of queries. By thread:
