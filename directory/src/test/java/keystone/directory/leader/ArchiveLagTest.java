@@ -43,6 +43,24 @@ final class ArchiveLagTest {
     assertThat(lag.followers()).isEmpty();
   }
 
+  @Test
+  void aCopyThatCatchesUpFromFarBehindIsNeverSaidToLackLessThanItDoes() {
+    int seconds = 6400;
+    for (int second = 1; second <= seconds; second++) {
+      lag.followCopies(List.of(reportOf(1)), 1, second);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    for (int through = 1; through < seconds; through++) {
+      lag.followCopies(List.of(reportOf(through)), 1, seconds);
+      long lacks = (seconds - through) * 1000L;
+      assertThat(lag.followers().getFirst().lagMillis())
+          .isBetween(lacks, lacks + seconds * 1000L / 64);
+    }
+    lag.followCopies(List.of(reportOf(seconds)), 1, seconds);
+    assertThat(lag.followers().getFirst().lagMillis()).isZero();
+  }
+
   private static FollowerReport reportOf(long through) {
     return new FollowerReport("far", through, 1, BucketResidue.NONE, "");
   }
