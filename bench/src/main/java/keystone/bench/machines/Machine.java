@@ -115,8 +115,10 @@ final class Machine {
       return Optional.empty();
     }
     String identity = Files.readString(file);
-    return ProcessHandle.of(Long.parseLong(identity.substring(0, identity.indexOf(' '))))
-        .filter(process -> identity(process).equals(identity));
+    // A cut of power can leave the file empty, and then it names no process.
+    return ProcessHandle.allProcesses()
+        .filter(process -> identity(process).equals(identity))
+        .findAny();
   }
 
   /** Every program that was started here and still runs. */
