@@ -102,3 +102,33 @@ the wide shape could show only the price of that. Only 48 proxies on tunnelled m
 1. Do writes now hold for five minutes, and what is the commit's share of the slow ones?
 2. Does the index over all accounts end within 120 s?
 3. Do the refusals and the writes that waited 14 s come back when a zone is cut off? The nodes' states are sampled this time.
+
+### The runs
+
+One cluster ran beb79eaf with the seed 63559, in the same shape and with the same faults. It was held for 38 minutes, and cost 468 core-hours. The hosts withheld 11 to 13% of the storage machines' time, and 53% on
+the worst. The floor's p99 was 85 ms before loading and 125 at the end. We go by the first, so the limits are 110 ms for traversals and 135 for writes. No answer was wrong in 23.7 million, and **no request was refused.**
+
+| At 38,400 a second | Seconds | Traversals' p50, p99, ms | Writes' p50, p99 | Elections | CPU, µs: nodes, proxies, blobs, directory |
+|---|---|---|---|---|---|
+| `recent` | 300 | 24, 101 | Not kept, 154 | 0 | 1,006, 496, 31, 32 |
+| `churn`, with the faults | 270 | 27, 136 | 53, 270 | 0 | 1,642, 551, 276, 36 |
+
+| Part | Seconds | The median second's p99: traversals, writes | The worst second's | Seconds over twice the limit |
+|---|---|---|---|---|
+| `recent` | 300 | 84, 136 | 291, 508 | 3, 6 |
+| Moves and builds alone | 0 to 70 | 90, 177 | 216, 457 | 0, 7 |
+| Four nodes start with empty caches | 70 to 135 | 88, 171 | 124, 375 | 0, 5 |
+| A machine is lost | 135 to 200 | 92, 168 | 1,036, 1,081 | 7, 13 |
+| The third zone and its member are cut off | 200 to 235 | 99, 148 | 1,032, 2,245 | 4, 8 |
+| That zone returns | 235 to 270 | 96, 186 | 338, 668 | 2, 8 |
+
+### The answers
+
+1. **No. Traversals were within the limit, at 1.2 times the floor, and writes were not, at 1.8.** They had been at 2.1, but the floor was higher this time, and in milliseconds both p99s are worse than before. The leader sent 7,900 packets a
+   second, where it had sent over 20,000, and its host withheld 16% at most. So this run did not meet the crowded leader that the change is for. The commit was still 32% of slow writes' time, 23 ms each, the slower backup 22%, and the trip
+   to the primary 12%. Waits for copies were thus 34%, which is still under [the 40% that would justify passing one](any-two.md). The lead passed three times for stolen time while the caches filled, and never under load.
+2. **Yes.** 24 indexes were built, in 17 s on average and 26 at most. They had taken 73 and 132. Four times as many builds are also why the nodes' CPU rose in `churn`.
+3. **No, but the target of two bad seconds is missed.** The slowest write took 3.2 s. The machine's loss itself cost little. The five bad seconds came 5 s later, when two proxies' hosts took two cores from each. The zone's loss gave four
+   bad seconds in a row, [whose causes were traced](stranded-partitions.md).
+
+The audit read 750 GB in 258 s, and found nothing wrong in 22.6 billion edges and 1.25 billion index entries. Its first lookup matched, after 188 s. I ended it there again, so the other lookups were not made.
