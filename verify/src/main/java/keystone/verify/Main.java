@@ -76,6 +76,12 @@ public final class Main implements Callable<Integer> {
   @Nullable Path later;
 
   @Option(
+      names = "--upgrade-from",
+      paramLabel = "FOLDER",
+      description = "The same, but start on the earlier build in this folder.")
+  @Nullable Path earlier;
+
+  @Option(
       names = "--calm-every",
       paramLabel = "ROUNDS",
       description = "How often to wait and see that a healed cluster serves promptly. Default: 4.")
@@ -200,10 +206,9 @@ public final class Main implements Callable<Integer> {
     } else if ((copies || feed || teams > 0) && !attach.isEmpty()) {
       throw new IllegalArgumentException(
           "--copies, --feed and --teams need a cluster of their own, not --attach");
-    } else if (later != null
-        && !(attach.isEmpty() && Files.isExecutable(later.resolve("keystone")))) {
+    } else if (upgrades() && !(attach.isEmpty() && isBuild(firstBuild()) && isBuild(lastBuild()))) {
       throw new IllegalArgumentException(
-          "--upgrade-to needs a folder with a built keystone command, and no --attach");
+          "--upgrade-to and --upgrade-from need a folder with a built keystone command, and no --attach");
     } else if (access.isGiven() && attach.isEmpty()) {
       throw new IllegalArgumentException("--user and --trust need --attach");
     } else if (importFlags.isEmpty() == (imports && !attach.isEmpty())) {
@@ -234,6 +239,7 @@ public final class Main implements Callable<Integer> {
             recorder,
             attach,
             (_, workload, end) -> {
+              workload.startDuties();
               startImports(
                   workload, new Commands(home, folder, importFlags), folder.resolve("import"));
               watch(recorder, workload, end);
@@ -244,7 +250,7 @@ public final class Main implements Callable<Integer> {
 
   /** Keeps the cluster's data and logs only if they are evidence. */
   private void runLocally(Recorder recorder, Path data) throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(home, data);
+    LocalCluster cluster = new LocalCluster(firstBuild(), data);
     Path oldDisks = data.resolveSibling("old-disks");
     Path copied = data.resolveSibling("copies");
     try (cluster;
@@ -255,19 +261,27 @@ public final class Main implements Callable<Integer> {
           recorder,
           cluster.start(options),
           (proxies, workload, end) -> {
+            Upgrade.Sequel newestFeatures =
+                () -> {
+                  workload.startDuties();
+                  if (copies) {
+                    far.revive();
+                  }
+                };
+            Upgrade upgrade = Upgrade.NONE;
+            if (upgrades()) {
+              upgrade = Upgrade.between(firstBuild(), lastBuild(), planned, newestFeatures);
+            } else {
+              newestFeatures.start();
+            }
             if (copies) {
-              // The release that is upgraded may have no follower.
-              boolean withFollower = later == null;
-              if (withFollower) {
-                far.revive();
-              }
               workload.startCopies(
                   new Copier(cluster, far, shape::forCopy, copied, recorder, proxies::nudge),
-                  withFollower);
+                  far::hasBegun);
             }
             startImports(workload, cluster.commands(), data.resolveSibling("import"));
             new Nemesis(cluster, workload, recorder, oldDisks, patience())
-                .run(faults(), upgrade(), seed, calmEvery, end);
+                .run(faults(), upgrade, seed, calmEvery, end);
           });
     }
     if (verdict.broken().isEmpty()) {
@@ -283,8 +297,20 @@ public final class Main implements Callable<Integer> {
     }
   }
 
-  private Upgrade upgrade() {
-    return later == null ? Upgrade.NONE : Upgrade.between(home, later.toAbsolutePath(), planned);
+  private boolean upgrades() {
+    return earlier != null || later != null;
+  }
+
+  private Path firstBuild() {
+    return earlier == null ? home : earlier.toAbsolutePath();
+  }
+
+  private Path lastBuild() {
+    return later == null ? home : later.toAbsolutePath();
+  }
+
+  private static boolean isBuild(Path folder) {
+    return Files.isExecutable(folder.resolve("keystone"));
   }
 
   private List<Fault> faults() {
@@ -299,15 +325,12 @@ public final class Main implements Callable<Integer> {
   private void drive(Recorder recorder, List<String> addresses, Phase underLoad)
       throws IOException, InterruptedException {
     try (Proxies proxies = new Proxies(addresses, planned, teams, access, recorder);
-        FeedReader reader = feed ? new FeedReader(proxies, recorder, later != null) : null) {
+        FeedReader reader = feed ? new FeedReader(proxies, recorder, upgrades()) : null) {
       Workload workload = new Workload(proxies, recorder, seed, clients);
       workload.start(rate, !noIndexes, planned);
       try {
         if (catalog) {
           workload.startParcels();
-        }
-        if (later == null) {
-          workload.startDuties();
         }
         underLoad.run(proxies, workload, Instant.now().plusSeconds(seconds));
       } finally {

@@ -31,6 +31,11 @@ public final class SecondRegion implements Closeable {
     return "http://" + address;
   }
 
+  /** Whether {@link #revive} has been called. */
+  public synchronized boolean hasBegun() {
+    return !processes.isEmpty();
+  }
+
   /** Starts what is not running. A follower ends if a fault meets it as it starts. */
   public synchronized void revive() throws IOException {
     Files.createDirectories(folder);

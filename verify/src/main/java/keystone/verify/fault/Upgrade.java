@@ -21,26 +21,33 @@ import keystone.verify.record.Recorder;
  * a round, so the round's faults meet a mixture of builds.
  */
 public final class Upgrade {
+  /** Work that needs the later build's format level, and so waits until the cluster has it. */
+  public interface Sequel {
+    void start() throws IOException;
+  }
+
   /** Leaves the cluster as it is. */
-  public static final Upgrade NONE = new Upgrade(List.of(), false);
+  public static final Upgrade NONE = new Upgrade(List.of(), false, () -> {});
 
   private final Deque<Path> builds;
   private final boolean planned;
+  private final Sequel sequel;
 
   /** The processes that have yet to be replaced by the build in hand. */
   private final Set<Long> stale = new HashSet<>();
 
   private boolean done;
 
-  private Upgrade(List<Path> builds, boolean planned) {
+  private Upgrade(List<Path> builds, boolean planned, Sequel sequel) {
     this.builds = new ArrayDeque<>(builds);
     this.planned = planned;
+    this.sequel = sequel;
     done = builds.isEmpty();
   }
 
   /** A planned one restarts one of each role at a time. Otherwise half are killed at a time. */
-  public static Upgrade between(Path home, Path later, boolean planned) {
-    return new Upgrade(List.of(later, home, later), planned);
+  public static Upgrade between(Path earlier, Path later, boolean planned, Sequel sequel) {
+    return new Upgrade(List.of(later, earlier, later), planned, sequel);
   }
 
   boolean isDone() {
@@ -92,6 +99,9 @@ public final class Upgrade {
     } while (!result.ok() && Instant.now().isBefore(deadline));
     recorder.observe(Promise.PROGRESS, result.ok(), "finalize said: " + result.output());
     recorder.note("the format level was " + before + ", and is " + cluster.status().formatLevel());
+    if (result.ok()) {
+      sequel.start();
+    }
     done = true;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.verify.record.Duty;
@@ -100,18 +101,21 @@ public final class Workload {
     }
   }
 
-  /** Copies in each way in turn until the load stops, and after that if any has yet to work. */
-  public void startCopies(Proxies.Copies copies, boolean withFollower) {
+  /**
+   * Copies in each way in turn until the load stops, and after that if any has yet to work. The
+   * follower's turn is skipped until there is one.
+   */
+  public void startCopies(Proxies.Copies copies, BooleanSupplier hasFollower) {
     spawn(() -> {
-      List<Way> ways = new ArrayList<>(List.of(Way.EXPORTED, Way.REPLAYED, Way.RESTORED));
-      if (withFollower) {
-        ways.add(Way.FOLLOWED);
-      }
+      List<Way> ways = List.of(Way.EXPORTED, Way.REPLAYED, Way.RESTORED, Way.FOLLOWED);
       Set<Way> missing = EnumSet.copyOf(ways);
       boolean last = false;
       while (!last && !(stopped && missing.isEmpty())) {
         last = stopped;
         for (Way way : ways) {
+          if (way == Way.FOLLOWED && !hasFollower.getAsBoolean()) {
+            continue;
+          }
           Thread.sleep(BETWEEN_COPIES);
           List<Operation> others = way != Way.EXPORTED ? onRestored() : List.of();
           if (proxies.sendToCopy(copies, auditor.nextCopy(way), others).outcome() == Outcome.DONE) {
@@ -147,7 +151,7 @@ public final class Workload {
     spawn(() -> repeat(proxies.count() - 1, post::nextTrace, BETWEEN_READINGS));
   }
 
-  /** Adds serializable transactions, which need every process to be of this release. */
+  /** Adds serializable transactions, which need format level 3. */
   public void startDuties() {
     proxies.setUp(Roster.SET_UP);
     for (int i = 0; i < SENDERS; i++) {
