@@ -33,6 +33,7 @@ final class FaultyUpgradeTest {
             "--calm-every=100",
             "--dir=" + folder.resolve("run"));
     assertThat(run.succeeded().out())
-        .contains("the format level was " + Level.NEWEST + ", and is " + (Level.NEWEST + 1));
+        .contains("the format level was " + Level.NEWEST + ", and is " + (Level.NEWEST + 1))
+        .containsPattern("SERIALIZABLE .*: ok");
   }
 }

@@ -90,7 +90,7 @@ public final class Upgrade {
   /** A command of the earlier build may still be running. */
   private void finish(LocalCluster cluster, Recorder recorder, Duration patience)
       throws IOException, InterruptedException {
-    long before = cluster.status().formatLevel();
+    long before = formatLevel(cluster, patience);
     Instant deadline = Instant.now().plus(patience);
     Commands.Result result;
     do {
@@ -98,10 +98,21 @@ public final class Upgrade {
       recorder.note("finalize: " + result.output());
     } while (!result.ok() && Instant.now().isBefore(deadline));
     recorder.observe(Promise.PROGRESS, result.ok(), "finalize said: " + result.output());
-    recorder.note("the format level was " + before + ", and is " + cluster.status().formatLevel());
+    recorder.note("the format level was " + before + ", and is " + formatLevel(cluster, patience));
     if (result.ok()) {
       sequel.start();
     }
     done = true;
+  }
+
+  /** A status that no leader has answered in time has no level. */
+  private static long formatLevel(LocalCluster cluster, Duration patience)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(patience);
+    long level;
+    do {
+      level = cluster.status().formatLevel();
+    } while (level == 0 && Instant.now().isBefore(deadline));
+    return level;
   }
 }

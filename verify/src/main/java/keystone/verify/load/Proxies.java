@@ -81,7 +81,8 @@ public final class Proxies implements AutoCloseable {
             Statements.SET_UP,
             ClaimStatements.SET_UP,
             LeaseStatements.SET_UP,
-            BadgeStatements.SET_UP)
+            BadgeStatements.SET_UP,
+            Roster.SET_UP)
         .forEach(this::setUp);
   }
 

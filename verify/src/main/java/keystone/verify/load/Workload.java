@@ -153,7 +153,6 @@ public final class Workload {
 
   /** Adds serializable transactions, which need format level 3. */
   public void startDuties() {
-    proxies.setUp(Roster.SET_UP);
     for (int i = 0; i < SENDERS; i++) {
       int proxy = i % proxies.count();
       spawn(() -> repeat(proxy, () -> onTheBeat(roster.nextDuty()), Duration.ZERO));
