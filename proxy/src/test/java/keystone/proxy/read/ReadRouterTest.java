@@ -253,6 +253,21 @@ class ReadRouterTest {
   }
 
   @Test
+  void readsThatColdStandbysShedGoBackToAPrimaryThatWasOnlyLate() {
+    Cluster cluster = new Cluster(1, 3);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    for (ScriptedReplica standby : cluster.replicas.subList(1, 3)) {
+      standby.reason = ReadReply.Reason.OVERLOADED;
+      standby.refuses = key -> ownKeys.contains((long) key);
+    }
+    SimProcess stalled = cluster.replicas.get(0).process;
+    stalled.pause();
+    cluster.simulation.schedule(MILLISECONDS.toNanos(50), stalled::resume);
+
+    assertThat(cluster.streamAndCheck(400, 30)).isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
   void warmStandbysTakeAllOfAPausedNodesReads() {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();
