@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import keystone.model.VertexId;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.store.read.PartitionReader;
 import keystone.store.read.ReadTask;
+import keystone.store.testing.ColdGraph;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
 import keystone.wire.storage.ReadReply;
@@ -51,6 +53,32 @@ final class FetchedBytesTest {
     fetched().cancel();
 
     assertThat(refusalsOf(fetched())).isEmpty();
+  }
+
+  @Test
+  void readsThatNeedTheSameFooterTakeRoomForItOnce() {
+    int roomBytes = 256 << 10;
+    TestStore cold = new TestStore(StoreSettings.withMemory(0).withWorkingBytes(8L * roomBytes));
+    ColdGraph.importVertices(cold, 0, ColdGraph.VERTICES);
+    ColdGraph.maintain(cold);
+    PartitionReader coldReader = cold.store.newReader();
+    List<ReadTask> tasks =
+        IntStream.range(0, 20)
+            .mapToObj(key -> cold.newTask(ColdGraph.ALL_EDGES, ColdGraph.vertices(key, key + 1)))
+            .toList();
+    assertThat(cold.partition.manifest().segments().getFirst().footerBytes() * tasks.size())
+        .isGreaterThan(2 * roomBytes);
+    tasks.forEach(ReadTask::keepRoom);
+
+    // The footer, which memory cannot keep, and then each one's block.
+    for (int round = 0; round < 2; round++) {
+      assertThat(tasks).allSatisfy(task -> assertThat(coldReader.read(task)).isNull());
+      cold.settle();
+    }
+
+    assertThat(tasks)
+        .map(task -> Objects.requireNonNull(coldReader.read(task)))
+        .allSatisfy(reply -> assertThat(reply.rows().size()).isEqualTo(ColdGraph.DEGREE));
   }
 
   private ReadTask fetched() {

@@ -1,5 +1,7 @@
 package keystone.store.tier;
 
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,19 +14,32 @@ final class FetchBudget {
   /** A large row is copied from its page to its list, to a value and to a reply, beside jobs. */
   private static final int COPIES = 8;
 
+  /**
+   * Something that is in memory once, however many reads need it. A large partition's footers are
+   * megabytes, and after a failover every read waits for the same ones.
+   */
+  record Shared(Object thing, int sizeBytes) {}
+
+  /** What one round of a read takes. */
+  record Room(long ownBytes, List<Shared> shared) {}
+
   private final long limitBytes;
 
   private final AtomicLong reservedBytes = new AtomicLong();
+
+  /** How many rooms have each shared thing. Guarded by itself. */
+  private final IdentityHashMap<Object, Integer> sharers = new IdentityHashMap<>();
 
   FetchBudget(long workingBytes) {
     limitBytes = Math.min(MOST_BYTES, workingBytes / COPIES);
   }
 
   /** Takes room for one round of a read. A read that is alone is never turned away. */
-  boolean tryReserve(long bytes) {
+  boolean tryReserve(Room room) {
+    long bytes = room.ownBytes + share(room, 1);
     long before = reservedBytes.getAndAdd(bytes);
     if (before > 0 && before + bytes > limitBytes) {
-      release(bytes);
+      release(room);
       return false;
     }
     return true;
@@ -34,7 +49,22 @@ final class FetchBudget {
     return limitBytes - reservedBytes.get();
   }
 
-  void release(long bytes) {
-    reservedBytes.addAndGet(-bytes);
+  void release(Room room) {
+    reservedBytes.addAndGet(-room.ownBytes - share(room, -1));
+  }
+
+  /** Counts a room in or out. Returns the size of the things that no other room has. */
+  private long share(Room room, int change) {
+    if (room.shared.isEmpty()) {
+      return 0;
+    }
+    long bytes = 0;
+    synchronized (sharers) {
+      for (Shared shared : room.shared) {
+        Integer count = sharers.merge(shared.thing, change, (a, b) -> a + b == 0 ? null : a + b);
+        bytes += count == null || count == change ? shared.sizeBytes : 0;
+      }
+    }
+    return bytes;
   }
 }

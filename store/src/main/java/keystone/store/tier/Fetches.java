@@ -37,13 +37,16 @@ public final class Fetches {
   private @Nullable Round lastRound;
   private long wantedBytes;
   private long heldBytes;
-  private long keptRoomBytes;
+  private FetchBudget.@Nullable Room keptRoom;
   private int youngPages;
   private int cachedLists;
   private boolean isRefused;
   private @Nullable HeldPieces held;
   private @Nullable Throwable failure;
   private @Nullable Set<StoredObject> wantedFooters;
+
+  /** The objects whose footers are among the held bytes. */
+  private List<StoredObject> fetchedFooters = List.of();
 
   public Fetches(Tiers tiers) {
     this.tiers = tiers;
@@ -189,14 +192,16 @@ public final class Fetches {
    */
   public CompletableFuture<Void> loadIfRoom(Urgency urgency, long replyBytes, boolean keepsRoom) {
     releaseRoom();
-    long bytes = heldBytes + wantedBytes + replyBytes;
-    if (tiers.fetchBudget().tryReserve(bytes)) {
+    List<StoredObject> footers = fetchedAndWantedFooters();
+    FetchBudget.Room room = roomFor(heldBytes + wantedBytes + replyBytes, footers);
+    if (tiers.fetchBudget().tryReserve(room)) {
       heldBytes += wantedBytes;
+      fetchedFooters = footers;
       if (keepsRoom) {
-        keptRoomBytes = bytes;
+        keptRoom = room;
         return load(urgency);
       }
-      return load(urgency).whenComplete((_, _) -> tiers.fetchBudget().release(bytes));
+      return load(urgency).whenComplete((_, _) -> tiers.fetchBudget().release(room));
     }
     isRefused = true;
     truncateWanted(0);
@@ -205,13 +210,15 @@ public final class Fetches {
 
   /** Whether {@link #loadIfRoom} would now take a round of that size, even beside other reads. */
   public boolean hasRoomFor(long roundBytes) {
-    return roundBytes <= tiers.fetchBudget().freeBytes() + keptRoomBytes - heldBytes;
+    long keptBytes = keptRoom == null ? 0 : keptRoom.ownBytes();
+    return roundBytes
+        <= tiers.fetchBudget().freeBytes() + keptBytes - heldBytes + footerBytes(fetchedFooters);
   }
 
   public void releaseRoom() {
-    if (keptRoomBytes > 0) {
-      tiers.fetchBudget().release(keptRoomBytes);
-      keptRoomBytes = 0;
+    if (keptRoom != null) {
+      tiers.fetchBudget().release(keptRoom);
+      keptRoom = null;
     }
   }
 
@@ -221,6 +228,37 @@ public final class Fetches {
     if (lastRound != null) {
       lastRound.cancel();
     }
+  }
+
+  private List<StoredObject> fetchedAndWantedFooters() {
+    if (wantedFooters == null || wantedFooters.isEmpty()) {
+      return fetchedFooters;
+    }
+    List<StoredObject> footers = new ArrayList<>(fetchedFooters);
+    footers.addAll(wantedFooters);
+    return footers;
+  }
+
+  /** Reads that wait for an object's footer share one request, and then the footer that it gave. */
+  private FetchBudget.Room roomFor(long bytes, List<StoredObject> footers) {
+    if (footers.isEmpty()) {
+      return new FetchBudget.Room(bytes, List.of());
+    }
+    List<FetchBudget.Shared> shared = new ArrayList<>();
+    for (StoredObject object : footers) {
+      Piece piece = held == null ? null : held.page(object, Piece.FOOTER);
+      Object thing = piece != null && piece.result instanceof Footer footer ? footer : object;
+      shared.add(new FetchBudget.Shared(thing, object.footerBytes()));
+    }
+    return new FetchBudget.Room(bytes - footerBytes(footers), shared);
+  }
+
+  private static long footerBytes(List<StoredObject> footers) {
+    long bytes = 0;
+    for (StoredObject object : footers) {
+      bytes += object.footerBytes();
+    }
+    return bytes;
   }
 
   private boolean coldRecord(Segment segment, VertexKey vertex, int list, VertexRecord record) {
