@@ -86,6 +86,12 @@ final class Filler {
   /** For the blocks that misses have paid for. */
   private final Queue refills = new Queue(Urgency.DURABILITY);
 
+  /**
+   * For the ends of objects that rank below those served. Writes need them from the moment of a
+   * failover, so they do not wait for a large partition that is arriving.
+   */
+  private final Queue standbyEnds = new Queue(BESIDE_JOBS);
+
   private final Map<Rank, Queue> ordinary = new EnumMap<>(Rank.class);
   private final List<Queue> essentialByEndpoint;
   private final List<Queue> queues = new ArrayList<>();
@@ -107,6 +113,7 @@ final class Filler {
       ordinary.put(rank, new Queue(BESIDE_JOBS));
     }
     queues.addAll(ordinary.values());
+    queues.add(standbyEnds);
     this.regions =
         new Regions(disk, loop, diskThreads, capacityBytes, this::enqueue, onFileDeleted);
   }
@@ -189,6 +196,19 @@ final class Filler {
     demands.addLast(new Demand(object, block));
   }
 
+  /** Fetches an object's blocks from this one on, ahead of the rest of any rank below essential. */
+  void demandEnd(CachedObject object, int firstBlock) {
+    object.firstEndBlock = firstBlock;
+    for (int block = firstBlock; block < object.blocks(); block++) {
+      if (Rank.SERVED.isAbove(object.rank())) {
+        standbyEnds.demands.addLast(new Demand(object, block));
+      } else {
+        demand(object, block);
+      }
+    }
+    fill();
+  }
+
   /** Stores an object whose bytes are at hand, as far as there is room. */
   void store(CachedObject object, byte[] content) {
     Queue queue = queueOf(object);
@@ -220,6 +240,7 @@ final class Filler {
 
   void fill() {
     essentialByEndpoint.forEach(this::fill);
+    fill(standbyEnds);
     for (Queue queue : ordinary.values()) {
       fill(queue);
       if (queue.hasWork()) {
@@ -270,8 +291,9 @@ final class Filler {
   /** A file cannot be evicted while it is being written, so a lower rank may yet give way. */
   private void foundFull(Queue queue, Rank rank) {
     queue.full =
-        ordinary.entrySet().stream()
-            .noneMatch(lower -> rank.isAbove(lower.getKey()) && lower.getValue().inFlight > 0);
+        standbyEnds.inFlight == 0
+            && ordinary.entrySet().stream()
+                .noneMatch(lower -> rank.isAbove(lower.getKey()) && lower.getValue().inFlight > 0);
     if (queue.full) {
       queue.incomplete.forEach(Filler::settle);
     }

@@ -91,6 +91,22 @@ class DiskCopiesTest {
   }
 
   @Test
+  void aSuccessorsKeyPagesDoNotWaitForAnArrivingPartition() {
+    DiskCache cache = cacheOf(4L * OBJECT_BYTES);
+    DiskCopies copies = new DiskCopies(cache);
+    Segment next = object("next", true);
+    next.heat.setSuccessor(true);
+    next.endBytes = 1000;
+    copies.keep(object("arriving", false));
+    copies.keep(next);
+
+    simulation.runUntil(
+        () -> cache.hasCopy("next", OBJECT_BYTES - 1000, 1000), Duration.ofSeconds(5));
+
+    assertThat(cache.cachedBytes("arriving")).isLessThan(OBJECT_BYTES * 3L / 4);
+  }
+
+  @Test
   void aCopyOutlastsItsPrimaryWhileThereIsRoom() {
     DiskCache cache = cacheOf(6 << 20);
     DiskCopies copies = new DiskCopies(cache);
