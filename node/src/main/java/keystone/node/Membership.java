@@ -147,6 +147,7 @@ final class Membership {
     standbys.set(partition, first != agent.node() && (!leads || standsIn));
     node.store().setStandby(partition, standbys.get(partition));
     stoodIn.set(partition, leads && standbys.get(partition));
+    node.store().setLeadsAsStandby(partition, stoodIn.get(partition));
     CopyId successor = placement.successor();
     // The second target is next in line before it has joined, and again after a move of the first.
     boolean next =

@@ -374,6 +374,11 @@ public final class Store {
     tiers.heats().toMark(partition).setSuccessor(successor);
   }
 
+  /** Says whether this standby leads in another replica's place. Its window is then loaded. */
+  public void setLeadsAsStandby(int partition, boolean leads) {
+    tiers.heats().toMark(partition).setLeadsAsStandby(leads);
+  }
+
   /**
    * How hot each partition is, for the next start; or null if all fit, so that it cannot matter.
    */

@@ -13,11 +13,15 @@ public final class Heat {
   private volatile boolean pinned;
   private volatile boolean standby;
   private volatile boolean successor;
+  private volatile boolean leadsAsStandby;
   private volatile boolean awaitsHotData;
   private final List<Runnable> evictionListeners = new CopyOnWriteArrayList<>();
 
   /** Whether the last plan kept something of the partition resident. Guarded by the table. */
   boolean favoured;
+
+  /** Whether it was a standby when the last round ended. */
+  private boolean wasStandby;
 
   /** Counts a sampled read. Any thread. */
   public void sample() {
@@ -37,6 +41,15 @@ public final class Heat {
   /** Says that this is the replica that they turn to first when it does not. */
   public void setSuccessor(boolean isSuccessor) {
     successor = isSuccessor;
+  }
+
+  /** Says that this standby leads for the time being, so that all reads come here. */
+  public void setLeadsAsStandby(boolean leads) {
+    leadsAsStandby = leads;
+  }
+
+  boolean leadsAsStandby() {
+    return leadsAsStandby;
   }
 
   /** Says that the primary has yet to tell what is being read, so the copy cannot be warm. */
@@ -79,6 +92,7 @@ public final class Heat {
 
   void restore(double savedLevel) {
     level = savedLevel;
+    wasStandby = standby;
   }
 
   /** A level after one more round. */
@@ -86,8 +100,11 @@ public final class Heat {
     return level * DECAY_PER_ROUND + (double) samples;
   }
 
+  /** The heat of a partition that has been handed over goes with its reads. */
   void endRound() {
-    level = next(level, samples);
+    boolean isStandby = standby;
+    level = isStandby && !wasStandby ? 0 : next(level, samples);
+    wasStandby = isStandby;
     samples = 0;
     favoured = false;
   }

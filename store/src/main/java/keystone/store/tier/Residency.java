@@ -265,7 +265,8 @@ final class Residency {
             + residentBytes
             + object.footerMemoryBytes
             + object.residentBytes(omission);
-    boolean inWindow = objects.hasWindow() && object.isYoung() && !heat.isStandby();
+    boolean inWindow =
+        objects.hasWindow() && object.isYoung() && (!heat.isStandby() || heat.leadsAsStandby());
     if (!omission.isNone() && !inWindow) {
       return false;
     }

@@ -3,6 +3,7 @@ package keystone.store.tier;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,9 @@ final class ResidencyPlan {
     PINNED,
     SERVED,
     /**
-     * Served, but not read yet. While it arrives, its footers must not displace a window in use.
+     * To be served but not read yet, or led in another node's place. It must not displace a window
+     * in use. But it goes before the key pages and the rarely read lists of those that are served,
+     * as it would once it was one of them: otherwise it would take over with its window on disk.
      */
     ARRIVING,
     STANDING_IN,
@@ -106,17 +109,12 @@ final class ResidencyPlan {
     }
     boolean mostlyFits = budgetBytes * RESIDENT_SHARE >= MOSTLY_FITS * (double) totalBytes;
     List<Candidate> ranked = rank(objects);
-    // Nothing of a partition that is only stood in for may displace one that is served.
-    int end = 0;
-    for (Use use : Use.values()) {
-      List<StoredObject> ofUse = new ArrayList<>();
-      while (end < ranked.size() && ranked.get(end).use == use) {
-        ofUse.add(ranked.get(end++).object);
-      }
-      addFootersAndYoung(use, ofUse, mostlyFits);
-      if (use == Use.ARRIVING) {
-        completeWindows();
-      }
+    // Nothing of a partition that only gets another node's late reads may displace one that is led.
+    addRead(ranked, EnumSet.range(Use.PINNED, Use.ARRIVING), mostlyFits);
+    completeWindows();
+    addRead(ranked, EnumSet.of(Use.STANDING_IN), mostlyFits);
+    for (Use use : EnumSet.range(Use.SUCCESSOR, Use.STANDBY)) {
+      addFootersAndYoung(use, objectsOf(ranked, use), mostlyFits);
     }
     if (mostlyFits) {
       ranked.forEach(each -> addBody(each.object, RESIDENT_SHARE));
@@ -159,9 +157,21 @@ final class ResidencyPlan {
       return heat.level() < unread ? Use.ARRIVING : Use.SERVED;
     }
     if (heat.level() > Math.max(1, unread)) {
-      return Use.STANDING_IN;
+      return heat.leadsAsStandby() ? Use.ARRIVING : Use.STANDING_IN;
     }
     return heat.isSuccessor() ? Use.SUCCESSOR : Use.STANDBY;
+  }
+
+  private static List<StoredObject> objectsOf(List<Candidate> ranked, Use use) {
+    return ranked.stream().filter(each -> each.use == use).map(Candidate::object).toList();
+  }
+
+  /** Adds the windows of all of these uses, and only then their key pages. */
+  private void addRead(List<Candidate> ranked, Set<Use> uses, boolean mostlyFits) {
+    uses.forEach(use -> addFootersAndYoung(use, objectsOf(ranked, use), mostlyFits));
+    if (!mostlyFits) {
+      uses.forEach(use -> objectsOf(ranked, use).forEach(this::addKeyPages));
+    }
   }
 
   private void addFootersAndYoung(Use use, List<StoredObject> objects, boolean mostlyFits) {
@@ -189,9 +199,6 @@ final class ResidencyPlan {
     if (spare && use == Use.SUCCESSOR) {
       // The primary's hot lists cannot be read without them.
       addFooters(objects, object -> object.hasToldPieces, FOOTER_SHARE, share);
-    }
-    if (!unread && !mostlyFits) {
-      objects.forEach(this::addKeyPages);
     }
   }
 
