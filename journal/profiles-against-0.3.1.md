@@ -4,7 +4,7 @@
 **They add about 2% to each kind of loop, spread too thinly to take back. Nothing that was tried here lowered the cost of a traversal.** One stall of writes was found and shortened.
 
 All runs are of `churn` in the small shape with the seed 7, on 8 cores of a 32-core Xeon virtual machine whose other cores were busy. "Stolen" is what the host withheld of those 8.
-No answer was wrong in the runs at 17,000 a second, which are all below.
+Every run at 17,000 a second is below. The check of the one with a profiled warm-up was not read, and no other had a wrong answer.
 
 | Servers | Measured, s | Stolen cores | CPU, µs | Traversals' p99, ms | Writes' p99 | The slowest write | The warm-up's first median |
 |---|---|---|---|---|---|---|---|
@@ -65,7 +65,7 @@ Two more such runs gave nothing: the sampler missed one, and the host withheld 6
 connection, and left a backlog that starved the compilers. Release 0.3.1 samples twice too, and its one run here came through far better, for a reason that was not found.
 
 The second sample protected next to nothing. It meets mostly the same edges as the first, and an edge in another unit is found by the searches that follow it. **If the call's sample was full, the commit now only searches.**
-For a cutoff in seconds on a type with numbers, that reads nothing. The warm-up's first median fell from 1.7 to 2.6 s in three runs to 0.05 to 0.9 s in five. The measured CPU does not depend on it.
+For a cutoff in seconds on a type with numbers, that reads nothing. The warm-up's first median fell from 1.7 to 2.6 s in three runs to 0.05 to 0.9 s in five. Four of those also had the earlier thresholds, and the one without had 0.3 s.
 
 What is given up: a transaction that sets a cutoff, and then itself rewrites a large type's times so that nothing would expire, is no longer told so. No edge is lost by that.
 
