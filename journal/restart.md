@@ -1,10 +1,11 @@
 # Restarting everything under load
 
 All runs were on a 32-core virtual machine with a load average of 30 to 60, whose speed changed by up to half within minutes. They are single runs, with the start-up cache.
+[The second look](#profiling-only-what-is-hot) is at the end, with the latest figures.
 
 **The falling thresholds and the proxy's later yielding are [a patch](restart-compilers.patch), and not in the product.** The first writes HotSpot's private variables and assumes their width, so another
 JVM could end the process or have a neighbouring flag changed. That is too much risk for a gain which is near the noise and still misses the aim. The second breaks what `CompilerPriorityTest` holds every server to, and was only measured
-together with the first. It is the one to try again. Every "after" and "as built" below includes both, and what remains was not measured without them.
+together with the first. Tried alone later, it gained nothing. Every "after" and "as built" below includes both, and what remains was not measured without them.
 
 ## The problem
 
@@ -104,3 +105,100 @@ state to end, and now moves do too (`WarmingNodeTest`). The worst median was the
 A read that a node shed asked again for 0.7 s, if it was among a thread's first 32 in that time. So in a lasting overload 45 a second were refused late. Now all that are shed count, and beyond 32 none waits.
 
 A job that the bucket fails halves its kind's slots, and they come back one a second (`JobSlots`). The refusals that this is meant to prevent were never reproduced, so its gain is not measured.
+
+## Profiling only what is hot
+
+**A restart under load now takes about 29 s in place of 37, in a shape that leaves little to spare. The aim of 10 s is still missed.**
+
+This look had six cores of a 32-core Xeon virtual machine with a load average of 100 to 150, so it is scaled down. The servers had five cores and the load one. A warm cluster kept 3.7 to 4.3 of
+the five busy. One cluster was killed again and again under one unbroken load, and each `up` took other flags. The same flags differed by up to 8 s from one restart to the next.
+
+```sh
+./keystone bench churn --size 0.5 --nodes 4 --up=--disk-cache=1g --server-cores 3-7 --load-cores 8 --warmup 20 --seed 6505 \
+    --rate 2000 --seconds 171 --at 3:kill:all --at 4:up --at 45:kill:all --at 46:up --at 87:kill:all --at 88:up --at 129:kill:all --at 130:up
+```
+
+Do not use `--at 3-4:kill:all` for this. It runs `up` once for each process, and the eight needless ones took 2 s each, on the servers' cores.
+
+### The account, before
+
+| Seconds after `up` began | What happened | Seconds of CPU |
+|---|---|---|
+| 0 to 6 | Nine JVMs start. A node's replay of its log is 0.3 s of that | Main threads 8, C1 5, C2 4 |
+| 6 to 7 | Comparing logs, the election and registering take 1.2 s | |
+| 7 to 12 | Caches refill, and held flushes run. The first statements take up to 7 s | Blob clients, disk caches and flushes 5, loops 9, C1 8, C2 4 |
+| 12 to 24 | Service rises from a third of the load to all of it | Loops 24, C2 15, C1 8 |
+| 24 to 37 | The clients' backlog drains. The benchmark keeps a request for 5 s | C2 still takes 1.5 cores |
+
+The cores are full throughout. In 36 s the compilers took 60 s, and **the members' C2 alone took 16, for loops that used 6.**
+
+A restart with C1 alone served the whole load from about the 10th second, and was normal in the 15th. So the trouble is not that optimized code comes late. It is the code that runs meanwhile, which
+counts every branch and call, and the optimizing of thousands of methods that hardly matter.
+
+### The change
+
+HotSpot has a tier of C1 code without profiling, but uses it only while C2's queue is long, which at a start it is not. JDK 25 has one more way in. A method that the start-up cache has seen compiled starts in
+that tier, and is profiled only at `Tier2ProfileDelayFactor` times the usual count, and only while C2's queue is short.
+
+We had turned that off, since the rehearsal's profiles set off compiling. So the rehearsal now compiles every method at its first call, and takes no profile (`jvm/rehearsal.options`). The cache is then just
+a list of 32,000 methods. It covers 85% of what a node compiles in `churn`, whose statements it never runs. Most of the rest are lambdas. Members, nodes and the blob service use it (`jvm/staged.options`).
+
+"Normal" is the second from which the median stays under 200 ms. Failures include those of the outage itself, about 14,000 at best. The rows of one cluster took turns.
+
+| Cluster | Flags | `up`, s | No request that was due fails from, s | Normal from, s | Failed |
+|---|---|---|---|---|---|
+| 1 | Before | 7.1 | 19 | Over 33 | 37,500 |
+| | C1 alone, as a bound | 7.9 | 5 | 15 | 16,029 |
+| | C1 alone in members and the blob service | 7.0 | 12 | 31 | 24,511 |
+| | The nodes' thresholds in those | 7.6 | 22 | Over 33 | 31,681 |
+| 2 | Every role staged, with factors of 250, 40 and 250 | 8.0, 7.8, 7.5 | 8, 9, 7 | 22, 22, 22 | 22,555, 23,393, 19,122 |
+| 3 | Every role staged, at 50 | 6.8 | 7 | 28 | 18,818 |
+| | All but the proxy | 7.8 | 10 | 27 | 23,786 |
+| | The proxy too, optimized after 30,000 calls | 8.8 | 13 | 30 | 26,217 |
+| 4 | **Before** | 7.9, 9.4 | 19, 16 | **36, 38** | 36,537, 38,909 |
+| | **As built:** all but the proxy, at 50 | 9.3, 7.8 | 14, 22 | **28, 30** | 28,696, 41,129 |
+| 5 | As built, and the proxy's C2 at the usual priority | 6.8 | 13 | 29 | 29,760 |
+| | As built, and the proxy staged, optimized after 20,000 | 7.8 | 12 | 25 | 25,002 |
+| | Both | 7.3, 7.3 | 15, 12 | 26, 29 | 27,600, 27,649 |
+
+The members' C2 now takes 2.5 s. The second restart as built had five bad seconds from the 16th on, which were not traced. Cluster 2 also optimized nodes' methods after 5,000 calls, not 30,000.
+
+### What it costs
+
+A method can now be optimized before one that it calls has been profiled. So processes with and without the flags shared one cluster at 4,000 a second, and their loops' CPU was compared in the last 60 s of 100.
+
+| | Without | Staged |
+|---|---|---|
+| Nodes' core loops, two runs with the sides swapped, s | 32.0, 34.2 | 31.6, 34.7 |
+| A proxy's loops, which are optimized after 3,000 calls | 25.7, 21.4 | 28.5, 22.9 |
+| The same after 15,000 | 21.4 | 22.3 |
+
+**So proxies are not staged,** though that would take about 3 s more off a restart. The main job comes first. The members' loops take about 0.1 cores more in all, in their first minute at least. The peak, and a leader of a wide
+cluster, were not measured. The cache grows from 106 to 134 MB.
+
+### Admitting less
+
+The concurrency limit does run away in a restart. Its first waits are a cold crowd's, it takes them for the least, and so it soon admits every connection. No queue then stands, so it never probes, and the excess waits in the clients.
+I expected that to be the largest part. Before building a cure, I measured the most that one could give, with `--max-running 48`. Members were not staged in these runs, by a mistake in the flags' order.
+
+| | No request fails from, s | Normal from, s | Failed |
+|---|---|---|---|
+| The limit as it is | Over 31, 14 | Over 31, over 31 | 50,959, 32,612 |
+| 48 at once on each loop | 30, 26 | 22, 19 | 73,893, 58,902 |
+
+Answers are quick sooner, but only because the backlog is refused. Refusals take the proxy's CPU and batches shrink, so it served about 500 traversals a second where it had served 1,500. Half as many more requests failed,
+and they went on failing for longer. **So admission is unchanged.**
+
+### What else failed
+
+| Idea | Result |
+|---|---|
+| Leave the interpreter after 1,024 calls, not 128 | C1 takes 4.8 s in place of 8.0 in an idle start, but under load 32,125 and 40,057 failed, against 21,583 and 24,708 at 256 |
+| Less inlining in C1 | A seventh off its time, and no gain that showed |
+| Record the cache with `-AOTReplayTraining`, as before | The list is silently left out |
+| Record it with the default `TypeProfileLevel` | Servers silently ignore the whole cache. `StartUpCacheTest` now catches both |
+
+### What is left
+
+Starting nine JVMs takes 7 of the 10 s on five cores, before any request. Its profile is flat: the largest parts of a node's 0.8 s in the main thread are picocli, preloading and the log, at 0.12 to 0.3 s each. Then C1 compiles
+9,000 methods on each node, for 4 s. On one core, `up` took 24 s against 27 beside it, where `StarvedStartTest` allows 15. Only compiled code in the cache would remove that, and JDK 25 cannot keep it.
