@@ -227,3 +227,50 @@ The recorder has no check for 38 of the 127 promises that it lists. Power loss a
 | Deployment | Without the start-up cache, a new leader could pause writes for 0.5 s |
 | Security | A password's hash took about 0.1 s |
 | Testing | A seed of the simulator took 1 to 3 s |
+
+## Faults and overload before release 0.3.0
+
+In this section alone, the build is 5fb3d0b6.
+
+These are single runs of [`churn`](../docs/performance.md) at 12,000 traversals and 9,000 writes a second, with four storage nodes
+and all servers on 8 cores of a 32-core AMD EPYC virtual machine. They are of a build shortly before release 0.3.0, which did not
+yet [spread out](../docs/storage.md#memory) an outage's flushes. No checked answer was wrong. The aim is no refusal, and no second with a p99
+over 100 ms, or over 50 ms in the last six rows.
+
+| Trouble | The worst second's p99, of traversals or writes, ms | Refused |
+|---|---|---|
+| A node is paused for 4 s, and resumes | 88 | 0 |
+| The leader is paused for 4 s, and resumes | **106** | 0 |
+| A node is killed | 96 | 0 |
+| It starts again on the same cores | **143** | 0 |
+| The leader is killed | 89 | 0 |
+| It starts again on the same cores | **303** | 0 |
+| A node sends everything 60 ms late | **136**, in the first second | 0 |
+| The leader sends everything 60 ms late | **112**, in the first second | 0 |
+| The bucket answers 503 to half of all requests for 15 s | 41 | 0 |
+| It recovers | **404**, and normal after 3 s | 0 |
+| It answers 503 to all for 60 s | **52** | Only reads of uncached data can be |
+| It recovers | **Over 3,000**, and normal after 11 s | **1,491** |
+| 100 transactions stay idle for 10 s | **278** | 0 |
+| Four clients scan every transfer, which takes 41 s | **393** or more, in the first 20 s | **182** |
+
+A process that starts, and a bucket that comes back, each take two or three more cores for a few seconds, to compile or to work off flushes,
+merges and deletes. Leave spare cores.
+
+```sh
+export KEYSTONE_JAVA_OPTIONS=-Xmx16g
+A='--size 4 --nodes 4 --up=--disk-cache=4g --server-cores 0-7 --load-cores 8-11 --warmup 25 --seed 70401'
+./keystone bench churn $A --rate 12000 --seconds 150 --at 6-10:pause:storage-1 --at 24-28:kill:leader --at 44-48:kill:storage-2 \
+    --at 70-80:late:storage-3 --at 90-94:pause:leader --at 100-108:late:leader --at 115-116:kill:all
+./keystone bench churn $A --rate 12000 --seconds 140 --at 3-13:idle:100 --at 15-30:throttle:50 --at 40-100:throttle:100 --at 120-125:scans:4
+./keystone bench churn-overload $A --rate 15000 --seconds 60
+```
+
+### Overload
+
+Offered 45,000 traversals a second for a minute, the same cluster **served 21,475, and 15,735 of them within 50 ms**. Answers had a median of
+43 ms and a p99 of 232, which misses the aim of 100. In the first second after the load fell, the p99 was 21 ms.
+
+A refusal is sent at once, but costs the proxy about half as much as a request. So the proxy then [pauses](../docs/teams.md#overload) the refused
+connection, and most of a large excess finds no free connection in its client's pool instead. With that pause, a refusal held its connection
+for a median of 655 ms.

@@ -100,7 +100,7 @@ With 16 clients the new build answers sooner, and **takes a fifth more CPU** for
 
 ## Faults and overload: 5fb3d0b6
 
-[The page on failures](../docs/failures.md#measured) has the three commands and their main figures. Each ran once, in turns, with 13 s withheld in all.
+[The earlier figures](earlier-figures.md#faults-and-overload-before-release-030) have the three commands and their main figures. Each ran once, in turns, with 13 s withheld in all.
 
 - **Single faults.** Of the 114 seconds before everything was killed, 22 had a p99 over 50 ms and 6 over 100. Most others were near 30. The aims were two over 50 for a fault, and none over 100.
 - **Everything killed.** `up` began at second 116 and returned at 141. In all, 358,176 requests found no connection, 1,030 lost theirs, and 567 were refused. The last failure was due in

@@ -127,10 +127,10 @@ Do not use `--at 3-4:kill:all` for this. It runs `up` once for each process, and
 | 0 to 6 | Nine JVMs start. A node's replay of its log is 0.3 s of that | Main threads 8, C1 5, C2 4 |
 | 6 to 7 | Comparing logs, the election and registering take 1.2 s | |
 | 7 to 12 | Caches refill, and held flushes run. The first statements take up to 7 s | Blob clients, disk caches and flushes 5, loops 9, C1 8, C2 4 |
-| 12 to 24 | Service rises from a third of the load to all of it | Loops 24, C2 15, C1 8 |
-| 24 to 37 | The clients' backlog drains. The benchmark keeps a request for 5 s | C2 still takes 1.5 cores |
+| 12 to 25 | Service rises from a third of the load to all of it | Loops 26, C2 18, C1 9 |
+| 25 to 37 | The clients' backlog drains. The benchmark keeps a request for 5 s | C2 still takes 1.5 cores |
 
-The cores are full throughout. In 36 s the compilers took 60 s, and **the members' C2 alone took 16, for loops that used 6.**
+The cores are full throughout. In 36 s the compilers took 67 s, and **the members' C2 alone took 18, for loops that used 6.**
 
 A restart with C1 alone served the whole load from about the 10th second, and was normal in the 15th. So the trouble is not that optimized code comes late. It is the code that runs meanwhile, which
 counts every branch and call, and the optimizing of thousands of methods that hardly matter.
@@ -143,7 +143,7 @@ that tier, and is profiled only at `Tier2ProfileDelayFactor` times the usual cou
 We had turned that off, since the rehearsal's profiles set off compiling. So the rehearsal now compiles every method at its first call, and takes no profile (`jvm/rehearsal.options`). The cache is then just
 a list of 32,000 methods. It covers 85% of what a node compiles in `churn`, whose statements it never runs. Most of the rest are lambdas. Members, nodes and the blob service use it (`jvm/staged.options`).
 
-"Normal" is the second from which the median stays under 200 ms. Failures include those of the outage itself, about 14,000 at best. The rows of one cluster took turns.
+"Normal" is the second from which the median stays under 200 ms. Failures include those of the outage itself. The rows of one cluster took turns.
 
 | Cluster | Flags | `up`, s | No request that was due fails from, s | Normal from, s | Failed |
 |---|---|---|---|---|---|
@@ -169,8 +169,8 @@ A method can now be optimized before one that it calls has been profiled. So pro
 
 | | Without | Staged |
 |---|---|---|
-| Nodes' core loops, two runs with the sides swapped, s | 32.0, 34.2 | 31.6, 34.7 |
-| A proxy's loops, which are optimized after 3,000 calls | 25.7, 21.4 | 28.5, 22.9 |
+| Nodes' core loops, two runs with the sides swapped, s | 32.0, 34.2 | 32.0, 34.7 |
+| A proxy's loops, which are optimized after 3,000 calls | 25.8, 21.4 | 28.5, 22.9 |
 | The same after 15,000 | 21.4 | 22.3 |
 
 **So proxies are not staged,** though that would take about 3 s more off a restart. The main job comes first. The members' loops take about 0.1 cores more in all, in their first minute at least. The peak, and a leader of a wide
@@ -186,14 +186,14 @@ I expected that to be the largest part. Before building a cure, I measured the m
 | The limit as it is | Over 31, 14 | Over 31, over 31 | 50,959, 32,612 |
 | 48 at once on each loop | 30, 26 | 22, 19 | 73,893, 58,902 |
 
-Answers are quick sooner, but only because the backlog is refused. Refusals take the proxy's CPU and batches shrink, so it served about 500 traversals a second where it had served 1,500. Half as many more requests failed,
+Answers are quick sooner, but only because the backlog is refused. Refusals take the proxy's CPU and batches shrink, so it served about 500 traversals a second where it had served 1,500. About 60% more requests failed,
 and they went on failing for longer. **So admission is unchanged.**
 
 ### What else failed
 
 | Idea | Result |
 |---|---|
-| Leave the interpreter after 1,024 calls, not 128 | C1 takes 4.8 s in place of 8.0 in an idle start, but under load 32,125 and 40,057 failed, against 21,583 and 24,708 at 256 |
+| Leave the interpreter after 1,024 calls, not 256 | C1 takes 4.8 s in place of 8.0 in an idle start, but under load 32,125 and 40,057 failed, against 21,583 and 24,708 |
 | Less inlining in C1 | A seventh off its time, and no gain that showed |
 | Record the cache with `-AOTReplayTraining`, as before | The list is silently left out |
 | Record it with the default `TypeProfileLevel` | Servers silently ignore the whole cache. `StartUpCacheTest` now catches both |
@@ -201,4 +201,4 @@ and they went on failing for longer. **So admission is unchanged.**
 ### What is left
 
 Starting nine JVMs takes 7 of the 10 s on five cores, before any request. Its profile is flat: the largest parts of a node's 0.8 s in the main thread are picocli, preloading and the log, at 0.12 to 0.3 s each. Then C1 compiles
-9,000 methods on each node, for 4 s. On one core, `up` took 24 s against 27 beside it, where `StarvedStartTest` allows 15. Only compiled code in the cache would remove that, and JDK 25 cannot keep it.
+9,000 methods on each node, for 4 s. On one core, `up` took 24 s with every role staged, against 27 beside it, where `StarvedStartTest` allows 15. Only compiled code in the cache would remove that, and JDK 25 cannot keep it.
