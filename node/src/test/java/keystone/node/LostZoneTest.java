@@ -67,6 +67,27 @@ final class LostZoneTest {
     assertThat(writes).allMatch(write -> write.getNow(0L) > 0);
   }
 
+  /** Where the set cannot spare a node, its benching does not free the writes (P10d). */
+  @Test
+  void itsNodesAreSoonSuspectedThoughTheLeaderIsShortOfCores() {
+    SimCluster cluster = inThreeZones(5);
+    Ledger ledger = new Ledger(cluster);
+    ledger.keepWriting(8);
+    cluster.machines.getFirst().diskDelayNanos = MILLISECONDS.toNanos(100);
+    for (int stall = 0; stall < 150; stall++) {
+      cluster.directoryProcess.pause();
+      cluster.runFor(30);
+      cluster.directoryProcess.resume();
+      cluster.runFor(5);
+    }
+    assertThat(cluster.image().nodes()).anyMatch(NodeInfo::isBenched);
+    cutOff(cluster);
+    cluster.runFor(1_000);
+
+    assertThat(cluster.image().nodes())
+        .allMatch(node -> node.alive() != node.profile().zone().equals(LOST));
+  }
+
   private static SimCluster inThreeZones(long seed) {
     SimCluster cluster =
         new SimCluster(

@@ -134,8 +134,9 @@ final class FailureDetector {
     List<NodeInfo> silent = new ArrayList<>();
     for (NodeInfo node : state.image().nodes()) {
       Watch watch = watch(node);
+      // This leader's shortage does not explain a node that its peers have found late too.
+      long leastNanos = watch.heard && !node.isBenched() ? shortage.patienceNanos(0) : 0;
       // After a restart of everything, all wait for the dead processes to be suspected.
-      long leastNanos = watch.heard ? shortage.patienceNanos(0) : 0;
       long remainingNanos = restarted ? 0 : watch.patience.remainingNanos(now, leastNanos);
       if (node.alive() && remainingNanos < Thresholds.TOGETHER_NANOS) {
         silent.add(node);

@@ -60,6 +60,7 @@ final class ReplicaChooser {
   /** What to do about nodes that are late or slow. */
   enum Unhealthy {
     LAST_RESORT,
+    /** But for one that is answering in time, if a node that was asked is slow and is not. */
     NEVER,
     /** Ask them like any other, unless their connection is broken. */
     AS_USUAL
@@ -136,12 +137,13 @@ final class ReplicaChooser {
       return List.of(whole);
     }
     int capacity = Math.min(targets.length, spread || routing.nodeLimit() > 8 ? 16 : MAX_TARGETS);
+    int barredCost = unhealthy == Unhealthy.NEVER ? barredCost(excludedNodes, routing) : EXCLUDED;
     List<Share> shares = new ArrayList<>(3);
     for (int target : targets) {
       int partition = hop.partition(target, hop.hash(target));
       int[] copies = routing.copies(partition);
       int at = spread ? preferred(copies, routing, nowNanos) : cheapest(copies, routing, nowNanos);
-      if (at < 0 || (unhealthy == Unhealthy.NEVER && costs[copies[at]] >= UNHEALTHY)) {
+      if (at < 0 || costs[copies[at]] >= barredCost) {
         return null;
       }
       boolean detour =
@@ -167,6 +169,17 @@ final class ReplicaChooser {
       share.resize(share.size);
     }
     return shares;
+  }
+
+  /** A node stays slow for seconds after its last lapse, and is still better than a silent one. */
+  private int barredCost(int[] askedNodes, Routing routing) {
+    for (int node : askedNodes) {
+      PeerHealth health = links.to(routing.node(node)).health;
+      if (health.isSlow() && health.isLate()) {
+        return LATE;
+      }
+    }
+    return UNHEALTHY;
   }
 
   private ReadLink primary(int[] copies, Routing routing) {

@@ -163,6 +163,21 @@ class ReadRouterTest {
   }
 
   @Test
+  void aReadAtASilentNodeIsHedgedToOneThatWasLatelySlow() {
+    Cluster cluster = new Cluster(1, 6);
+    cluster.keysOfFirstNodeWhenCold();
+    cluster.replicas.get(2).process.kill();
+    cluster.replicas.get(1).process.pause();
+    cluster.simulation.schedule(MILLISECONDS.toNanos(100), cluster.replicas.get(1).process::resume);
+    cluster.streamAndCheck(2200, 30);
+    assertThat(cluster.router.slowNodes()).containsExactly("node1");
+
+    cluster.replicas.getFirst().process.pause();
+
+    assertThat(cluster.readAndCheck(30)).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
   void aNodeThatStreamsItsAnswersLateIsAvoidedUntilItIsWellAgain() {
     Cluster cluster = new Cluster(1, 6);
     Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();

@@ -139,6 +139,19 @@ class HealthMonitorTest {
   }
 
   @Test
+  void aWholeZoneIsSlowBesideAFewOfOtherZones() {
+    start(48);
+    peers.get(1).process.pause();
+    peers.get(2).process.pause();
+    simulation.runFor(ofMillis(100));
+    List<Answerer> zone = peers.stream().filter(peer -> peers.indexOf(peer) % 3 == 0).toList();
+    zone.forEach(peer -> peer.process.pause());
+    simulation.runFor(ofMillis(100));
+
+    assertThat(zone).allMatch(peer -> peer.health.isSlow());
+  }
+
+  @Test
   void peersThatHaveYetToAnswerDoNotMakeTheOthersLookLate() {
     start(2).forEach(peer -> peer.delayMillis = 60);
     simulation.runFor(ofSeconds(5));

@@ -180,10 +180,13 @@ public final class Judge {
     return areFew(cluster.late, cluster.nodes);
   }
 
-  /** Whether one more peer may be held out, given the zones of those that are. */
+  /**
+   * Whether one more peer may be held out, given the zones of those that are. Its whole zone may
+   * be, beside the few of other zones that a large cluster always has.
+   */
   static boolean hasRoom(String zone, List<String> zonesOut, int peers) {
-    return hasRoom(
-        zonesOut.size(), peers, !zone.isEmpty() && zonesOut.stream().allMatch(zone::equals));
+    int elsewhere = (int) zonesOut.stream().filter(other -> !other.equals(zone)).count();
+    return hasRoom(zonesOut.size(), peers, !zone.isEmpty() && hasRoom(elsewhere, peers, false));
   }
 
   /** The limit guards against mistakes, so it is wider for a fault that is plain. */
