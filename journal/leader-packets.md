@@ -125,7 +125,10 @@ Each host's share was log-normal, capped at 65%, and forgot its past in 30 s. Ea
 | 15%, 0.8, and a follower loses half as much again, as by waking more often | 2.3, 1.8 | 0.3, 0 | 13.5, 14.0 |
 
 So the needless elections are gone, and **about two in five minutes remain where hosts differ widely.** Each of those at least halves the leader's loss, and we keep them, although the test on 96 machines asks for no election.
-The model takes it that a host withholds the same share whatever a machine needs. We have no samples that confirm it.
+The model takes it that a host withholds the same share whatever a machine needs.
+
+A later run on 96 machines, without this change, passed the lead three times in 37 s, back to where it had begun. The leaders lost 33 to 35%, and the chosen followers reported 11 or 12. By their machines' counters in the 6 s before,
+those needed about half a core and lost about 21, 19 and 27% of it. None would now have been chosen, as far as samples of 3 s can say.
 
 ## Left
 
