@@ -110,7 +110,7 @@ the worst. The floor's p99 was 85 ms before loading and 125 at the end. We go by
 
 | At 38,400 a second | Seconds | Traversals' p50, p99, ms | Writes' p50, p99 | Elections | CPU, µs: nodes, proxies, blobs, directory |
 |---|---|---|---|---|---|
-| `recent` | 300 | 24, 101 | Not kept, 154 | 0 | 1,006, 496, 31, 32 |
+| `recent` | 300 | 24, 101 | 46, 154 | 0 | 1,006, 496, 31, 32 |
 | `churn`, with the faults | 270 | 27, 136 | 53, 270 | 0 | 1,642, 551, 276, 36 |
 
 | Part | Seconds | The median second's p99: traversals, writes | The worst second's | Seconds over twice the limit |
@@ -127,8 +127,8 @@ the worst. The floor's p99 was 85 ms before loading and 125 at the end. We go by
 1. **No. Traversals were within the limit, at 1.2 times the floor, and writes were not, at 1.8.** They had been at 2.1, but the floor was higher this time, and in milliseconds both p99s are worse than before. The leader sent 7,900 packets a
    second, where it had sent over 20,000, and its host withheld 16% at most. So this run did not meet the crowded leader that the change is for. The commit was still 32% of slow writes' time, 23 ms each, the slower backup 22%, and the trip
    to the primary 12%. Waits for copies were thus 34%, which is still under [the 40% that would justify passing one](any-two.md). The lead passed three times for stolen time while the caches filled, and never under load.
-2. **Yes.** 24 indexes were built, in 17 s on average and 26 at most. They had taken 73 and 132. Four times as many builds are also why the nodes' CPU rose in `churn`.
+2. **Yes.** 24 indexes were built, in 17 s on average and 26 at most. They had taken 73 and 132. Five times as many builds are probably why the nodes' CPU rose in `churn`.
 3. **No, but the target of two bad seconds is missed.** The slowest write took 3.2 s. The machine's loss itself cost little. The five bad seconds came 5 s later, when two proxies' hosts took two cores from each. The zone's loss gave four
-   bad seconds in a row, [whose causes were traced](stranded-partitions.md).
+   bad seconds in a row, [whose causes were traced](lost-zone.md).
 
 The audit read 750 GB in 258 s, and found nothing wrong in 22.6 billion edges and 1.25 billion index entries. Its first lookup matched, after 188 s. I ended it there again, so the other lookups were not made.
