@@ -64,10 +64,11 @@ Two more such runs gave nothing: the sampler missed one, and the host withheld 6
 `churn` sets its first cutoffs as the load begins. That call took 3.4 to 5 s, of which about 2.4 went to the commit. The commit closes the types, and sampled 10,000 times of each once more, from cold data. Writes waited, filled every
 connection, and left a backlog that starved the compilers. Release 0.3.1 samples twice too, and its one run here came through far better, for a reason that was not found.
 
-The second sample protected next to nothing. It meets mostly the same edges as the first, and an edge in another unit is found by the searches that follow it. **If the call's sample was full, the commit now only searches.**
+I thought that the second sample protected next to nothing. It meets mostly the same edges as the first, and an edge in another unit is found by the searches that follow it. [A patch](one-sample-of-times.patch) has the commit only search, if the call's sample was full.
 For a cutoff in seconds on a type with numbers, that reads nothing. The warm-up's first median fell from 1.7 to 2.6 s in three runs to 0.05 to 0.9 s in five. Four of those also had the earlier thresholds, and the one without had 0.3 s.
 
-What is given up: a transaction that sets a cutoff, and then itself rewrites a large type's times so that nothing would expire, is no longer told so. No edge is lost by that.
+**It landed, and was taken out again.** A second reader found that it weakens what 0.3.1 promises. If a large type's times are rewritten as text between the call and its commit, by that transaction or another, the
+retention was refused. With the patch it commits, and those edges never expire. The runs at 17,000 in the first table had it, except the first ones. A cure must keep that check, perhaps by reading only what was written since the call.
 
 ## The bad seconds
 

@@ -139,13 +139,13 @@ public record ExpiryChanges(
       awaitPastInStoredUnit(before, fit);
       return edit;
     }
-    ExpiryFit.Sampled sampled = fit.requireFit(before.kind(), cutoff);
+    fit.requireFit(before.kind(), cutoff);
     awaitPastInStoredUnit(before, fit);
     return edit.judgedAgain(
         time.type(),
         latest -> {
           ExpiryFit again = fit.readBy(latest::apply);
-          again.requireStillFit(before.kind(), cutoff, sampled);
+          again.requireFit(before.kind(), cutoff);
           awaitPastInStoredUnit(before, again);
           return edit.changes();
         });
@@ -203,8 +203,7 @@ public record ExpiryChanges(
     Expiry atMost =
         retention.movedAt(now.membersSeconds()).expiry(stored.type(), stored.property());
     ExpiryFit fit = new ExpiryFit(stored, retain, time);
-    ExpiryFit.Sampled sampled = fit.requireFit(retention, atMost);
-    boolean hadTimes = sampled.count() > 0;
+    boolean hadTimes = fit.requireFit(retention, atMost);
     requireNoSlowClocks(now, retention, stored);
     int type = stored.type();
     SessionCommand set = new TimeCommand.SetRetention(type, stored.property(), retention);
@@ -226,7 +225,7 @@ public record ExpiryChanges(
           ExpiryFit again = fit.readBy(latest::apply);
           if (!staysFit && !retain.allowsOtherTimes()) {
             again.requirePastCutoff(retention.unit(), administration.latestCatalog().time(type));
-            again.requireStillFit(retention, sampled);
+            again.requireStillFit(retention);
           }
           if (!hadTimes) {
             again.requireSurvivor(atMost);

@@ -24,30 +24,18 @@ import org.jspecify.annotations.Nullable;
  */
 record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared) {
 
-  /** What a call's sample was like. */
-  record Sampled(int count, boolean hasNumbers) {
-    static Sampled of(List<Object> sample) {
-      return new Sampled(sample.size(), !numbersIn(sample).isEmpty());
-    }
-
-    /**
-     * Whether there may be more times. A second sample would then hardly meet those written since,
-     * and writes would wait for it. So the commit only searches for other units (E5).
-     */
-    boolean isPartial() {
-      return count >= StoredTimes.SAMPLE_SIZE;
-    }
-  }
-
-  /** Takes the retention, and the most that its first move may expire. */
-  Sampled requireFit(Retention retention, Expiry atMost) {
+  /**
+   * Takes the retention, and the most that its first move may expire. Returns whether any edge has
+   * a time.
+   */
+  boolean requireFit(Retention retention, Expiry atMost) {
     List<Object> sample = stored.sample();
     if (!retention.rules().allowsOtherTimes()) {
       requirePastCutoff(retention.unit(), declared);
       refuse(misfit(retention, sample));
     }
     requireSurvivor(sample, atMost);
-    return Sampled.of(sample);
+    return !sample.isEmpty();
   }
 
   /** For a type that had no times when its retention was called for. */
@@ -70,33 +58,19 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   /** Nothing refuses other transactions' times until a retention has been committed. */
-  void requireStillFit(Retention retention, Sampled earlier) {
-    refuse(
-        earlier.isPartial()
-            ? misfitAmong(inOtherUnits(retention, earlier), retention)
-            : misfit(retention, stored.sample()));
-  }
-
-  /** The same for a cutoff that leaps. */
-  void requireStillFit(TimeKind kind, TimePoint cutoff, Sampled earlier) {
-    if (!earlier.isPartial()) {
-      requireFit(kind, cutoff);
-    } else if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), inCoarserUnits(cutoff.whole(), earlier));
-    }
+  void requireStillFit(Retention retention) {
+    refuse(misfit(retention, stored.sample()));
   }
 
   /** For a cutoff that leaps. Others are raised every few seconds, and read no edges. */
-  Sampled requireFit(TimeKind kind, TimePoint cutoff) {
+  void requireFit(TimeKind kind, TimePoint cutoff) {
     List<Object> sample = stored.sample();
     if (declared.cutoff(kind).equals(TimePoint.NEVER)) {
       requireTimeLike(kind, sample);
     }
-    Sampled sampled = Sampled.of(sample);
     if (kind.isNumber()) {
-      requireSameUnit(cutoff.whole(), concat(sample, inCoarserUnits(cutoff.whole(), sampled)));
+      requireSameUnit(cutoff.whole(), sample);
     }
-    return sampled;
   }
 
   /**
@@ -133,11 +107,12 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   private Optional<String> misfit(Retention retention, List<Object> sample) {
     return sample.isEmpty() && seemsMisspelt()
         ? Optional.of(noEdgeHas("the property"))
-        : misfitAmong(concat(sample, inOtherUnits(retention, Sampled.of(sample))), retention);
+        : misfitAmong(sample, retention);
   }
 
-  private Optional<String> misfitAmong(List<Object> times, Retention retention) {
-    return times.stream()
+  private Optional<String> misfitAmong(List<Object> sample, Retention retention) {
+    return withNumbersIn(sample, other -> other != retention.unit(), retention.numberCutoff())
+        .stream()
         .flatMap(time -> Stream.ofNullable(retention.misfit(time)))
         .map(misfit ->
             "An edge of '%s' has a time in '%s' that %s. "
@@ -145,28 +120,20 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
         .findFirst();
   }
 
-  private List<Object> inOtherUnits(Retention retention, Sampled sampled) {
-    return beyond(sampled, other -> other != retention.unit(), retention.numberCutoff());
-  }
-
-  private List<Object> inCoarserUnits(long cutoff, Sampled sampled) {
-    NumberCutoff meant = NumberCutoff.of(cutoff);
-    return beyond(sampled, meant::isFinerThan, meant);
-  }
-
-  /** A number of each sought unit from beyond the sample, where a single edge could be lost. */
-  private List<Object> beyond(Sampled sampled, Predicate<Unit> sought, NumberCutoff cutoff) {
-    if (!sampled.isPartial() || (!sampled.hasNumbers() && !stored.hasTimeLike(TimeKind.INTEGER))) {
-      return List.of();
+  /**
+   * Adds a number of each sought unit from beyond the sample, where a single edge could be lost.
+   */
+  private List<Object> withNumbersIn(
+      List<Object> sample, Predicate<Unit> sought, NumberCutoff cutoff) {
+    if (sample.size() < StoredTimes.SAMPLE_SIZE
+        || (numbersIn(sample).isEmpty() && !stored.hasTimeLike(TimeKind.INTEGER))) {
+      return sample;
     }
-    return Arrays.stream(Unit.values())
-        .filter(sought)
-        .flatMap(unit -> stored.oneBetween(cutoff.firstTimeIn(unit), unit.lastApparent()))
-        .toList();
-  }
-
-  private static List<Object> concat(List<Object> sample, List<Object> beyond) {
-    return Stream.concat(sample.stream(), beyond.stream()).toList();
+    Stream<Object> beyond =
+        Arrays.stream(Unit.values())
+            .filter(sought)
+            .flatMap(unit -> stored.oneBetween(cutoff.firstTimeIn(unit), unit.lastApparent()));
+    return Stream.concat(sample.stream(), beyond).toList();
   }
 
   private void requireTimeLike(TimeKind kind, List<Object> sample) {
@@ -185,9 +152,9 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   }
 
   /** Numbers need not count from 1970, so only those that look as if they did are judged. */
-  private void requireSameUnit(long cutoff, List<Object> times) {
+  private void requireSameUnit(long cutoff, List<Object> sample) {
     NumberCutoff meant = NumberCutoff.of(cutoff);
-    List<Long> numbers = numbersIn(times);
+    List<Long> numbers = numbersIn(withNumbersIn(sample, meant::isFinerThan, meant));
     Unit own = Unit.apparentIn(cutoff);
     boolean expiresNone =
         own != null && numbers.stream().allMatch(n -> n / Unit.TOWARDS_NEXT > own.lastApparent());

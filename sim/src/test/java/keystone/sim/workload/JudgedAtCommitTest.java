@@ -6,10 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
-import keystone.wire.storage.ReadReply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,41 +97,6 @@ final class JudgedAtCommitTest {
     cluster.run(0, "CREATE ()-[:T {ts: timestamp() - 7200000}]->()");
     assertThat(open.commit()).contains("every edge");
     assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {RETAIN, EXPIRE})
-  void soIsATypeWithMoreTimesThanASampleHolds(String setting) {
-    CalmCluster large = withManyTimes();
-    OpenTransaction open = OpenTransaction.after(large, setting);
-    large.run(0, SEND_SECONDS);
-    assertThat(open.commit()).contains("looks like seconds");
-    assertThat(large.run(0, COUNT)).isEqualTo("[15001]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {RETAIN, EXPIRE})
-  void itsWritersDoNotWaitForASecondSample(String setting) {
-    CalmCluster large = withManyTimes();
-    AtomicInteger rows = new AtomicInteger();
-    large
-        .simulation
-        .network()
-        .setTap((_, _, message) -> {
-          rows.addAndGet(message instanceof ReadReply reply ? reply.rows().size() : 0);
-          return true;
-        });
-    OpenTransaction open = OpenTransaction.after(large, setting);
-    assertThat(rows.getAndSet(0)).isGreaterThanOrEqualTo(10_000);
-    assertThat(open.commit()).isEqualTo("ok");
-    assertThat(rows).hasValueLessThan(100);
-  }
-
-  private static CalmCluster withManyTimes() {
-    CalmCluster large = new CalmCluster(1, NodeSettings.withMemory(64 << 20));
-    large.run(
-        0, "CREATE (a) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: timestamp()}]->(a)");
-    return large;
   }
 
   @Test
