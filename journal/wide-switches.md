@@ -118,3 +118,11 @@ The floor's p99 was 627 ms before loading, which we cannot explain and do not us
 **But the cut itself stopped everything for 3.5 s,** since this time the leader was in the zone. One follower stood for election within half a second, but its log was 13 entries shorter than the other's. That other one had given up the lead 2.5 minutes earlier for its stolen
 time, and stood only after 3.5 s. The likely cause is P10d, by which a member that is short of cores gives the leader 2 s. That was read from the logs and not reproduced, and we do not know whether the earlier code would have done the same. A follower
 that refuses a candidate only for its shorter log knows that the leader is doubted, and could stand itself.
+
+## The same shape on the release's code
+
+The stop at the leader's zone [has a cure](slow-leader.md), as have [three waits after a zone's loss](lost-zone.md) and [the needless changes of leader](leader-packets.md). All were shown only in the simulator or on one machine, which has no
+followers on crowded hosts.
+
+1. How long do requests stop when the leader's zone is cut off, and is any refused?
+2. Does the lead still pass without need, and does the shape hold?
