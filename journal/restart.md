@@ -174,7 +174,7 @@ A method can now be optimized before one that it calls has been profiled. So pro
 | The same after 15,000 | 21.4 | 22.3 |
 
 **So proxies are not staged,** though that would take about 3 s more off a restart. The main job comes first. The members' loops take about 0.1 cores more in all, in their first minute at least. The peak, and a leader of a wide
-cluster, were not measured. The cache grows from 106 to 134 MB.
+cluster, were not measured. The cache grows from 106 to 134 MB, and takes 28 s to record on six cores and 38 on one.
 
 ### Admitting less
 
@@ -197,6 +197,21 @@ and they went on failing for longer. **So admission is unchanged.**
 | Less inlining in C1 | A seventh off its time, and no gain that showed |
 | Record the cache with `-AOTReplayTraining`, as before | The list is silently left out |
 | Record it with the default `TypeProfileLevel` | Servers silently ignore the whole cache. `StartUpCacheTest` now catches both |
+
+### The fault tests
+
+Each ran once, unchanged, as built and with the cache. **They had six cores, where the runs that failed had three or four,** and the earlier flags were not run beside them. So they do not show that this change is what made them pass.
+
+| Run | Result |
+|---|---|
+| The outside checker's `failover`, seed 707 | Held, with AVL1. It served 7.7 s after everything was killed |
+| `power`, seed 310554 | Held. 7.5 s |
+| `teams`, seed 310554 | Held. 9.4 s |
+| `verify --seed 9101 --cold --copies --imports --rate 400 --seconds 240` | All 29 checks passed, with `AVAILABLE` in 6,756 |
+| `StarvedStartTest`, on its one core | **Still late** |
+| `access`, `ledger-crash`, `unique` and `unique-hard` | Not run |
+
+A run with 4,000 a second on six cores and three proxies, in which only some processes were staged, was overloaded by its warm-up and lost 49,014 requests. It is the second run of the table of costs, whose last 60 s were calm.
 
 ### What is left
 
