@@ -41,6 +41,7 @@ product as it is now.
 | [parallel-merges](parallel-merges.md) | A design, not built, for loaders that `MERGE` the same keys |
 | [pauses](pauses.md) | What survives a young collection, and what it waits for |
 | [warmth-by-reads](warmth-by-reads.md) | Failovers without a recent window, and what the disk cache admits |
+| [profiles-against-0.3.1](profiles-against-0.3.1.md) | What new features cost each statement, ideas that gained nothing, and where slow writes spend their time |
 | [main-job-against-0.3.1](main-job-against-0.3.1.md) | Three comparisons that show no gain in CPU, and what is left to try |
 | [long-turns](long-turns.md) | Passes over a whole log that stalled a node, and what the waits for batches cost |
 | [write-cost](write-cost.md) | What a write costs the storage nodes |
@@ -63,6 +64,8 @@ product as it is now.
 | [wide-directory](wide-directory.md) | The leader's loop at 1,000 nodes and 200 proxies, thresholds that were counts, and why an election moved partitions |
 | [directory-cost](directory-cost.md) | Fewer hand-offs in Raft, fewer entries and cheaper syncs |
 | [leader-loop](leader-loop.md) | Taking the walks over all partitions off the leader's loop |
+| [stranded-partitions](stranded-partitions.md) | Three ways in which a failure during moves kept writes waiting |
+| [lost-zone](lost-zone.md) | Three waits after a zone's loss that showed only beside other slow nodes |
 | [leader-packets](leader-packets.md) | The leader's packets by kind, three designs for fewer, and passing the lead to a quieter host |
 
 ## Storage
@@ -89,6 +92,7 @@ product as it is now.
 | [bucket-lease](bucket-lease.md) | One lease on the bucket, and what its checks cost |
 | [bucket-news](bucket-news.md) | Sending only the changes of the bucket's proofs |
 | [merges-in-steps](merges-in-steps.md) | Merges that take many jobs: a cursor in the manifest, runs of segments, and supernodes |
+| [hand-over-refusals](hand-over-refusals.md) | Five causes of the deep shape's bursts of refusals, and what is left |
 | [deep-partitions](deep-partitions.md) | Index builds and moves beside large partitions |
 | [window-layout](window-layout.md) | Why the window stays a stack of segments, and windows that fit only in part |
 | [swapping](swapping.md) | Unflushed writes move to the local disk |
@@ -174,7 +178,7 @@ product as it is now.
 | [rebuild-and-resume](rebuild-and-resume.md) | Rebuilding a partition, and copies that resume |
 | [privileges](privileges.md) | Hiding parts of the graph below the executor |
 | [sign-on-and-audit](sign-on-and-audit.md) | Tokens, the audit log, and asking every proxy |
-| [restart](restart.md) | Where the time goes when everything restarts under load |
+| [restart](restart.md) | Where the time goes when everything restarts under load, and profiling only what is hot |
 | [follower](follower.md) | A copy of the history in a second bucket |
 
 ## Testing and measuring
@@ -201,6 +205,7 @@ product as it is now.
 | [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
 | [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
+| [power-cuts](power-cuts.md) | Cuts of power on real machines, under checked load |
 | [two-billion](two-billion.md) | Two billion vertices on 96 machines |
 | [wide-switches](wide-switches.md) | Ten settings in turns on 48 machines: relays lose, and speculative reads pay |
 | [crowded-hosts](crowded-hosts.md) | Why healthy nodes were benched on crowded hosts, and how silence is judged |
@@ -250,5 +255,9 @@ and `blob-client --sdk`.
 | [restart-compilers.patch](restart-compilers.patch) | See its entry | Changing the compilers' thresholds while a server runs | [restart](restart.md) |
 | [cheap-background-work.patch](cheap-background-work.patch) | See its entry | A model of one node's disk cache under moves and builds | [cheap-background-work](cheap-background-work.md) |
 | [leader-packets.patch](leader-packets.patch) | See its entry | A fuller model of the leader's packets, and a design that lost | [leader-packets](leader-packets.md) |
+| [word-varints.patch](word-varints.patch) | `46c9d72` | Reading and writing a number of varying length as one word | [profiles-against-0.3.1](profiles-against-0.3.1.md) |
+| [late-prepares.patch](late-prepares.patch) | `46c9d72` | Refusing a prepare that comes after its abort | [profiles-against-0.3.1](profiles-against-0.3.1.md) |
+| [one-sample-of-times.patch](one-sample-of-times.patch) | `2c115e9` | A first cutoff that samples a large type only once | [profiles-against-0.3.1](profiles-against-0.3.1.md) |
+| [hand-over-refusals.patch](hand-over-refusals.patch) | `beb79ea` | A log of each node's misses, refusals and tiers | [hand-over-refusals](hand-over-refusals.md) |
 | [light-load-waves.patch](light-load-waves.patch) | See its entry | Nodes replicate together, in waves | [light-load](light-load.md) |
 | [light-load-proxy-waves.patch](light-load-proxy-waves.patch) | See its entry | Proxies send in waves too | [light-load](light-load.md) |

@@ -16,3 +16,16 @@ It ran 5da78848 with the seed 7411, 24 clients and `--catalog`. Each machine was
 `bench machines` keeps its programs' ids, and `start` threw an exception on them. `keystone up` already bore that. `MachineTest` now has the case.
 
 So the cluster lost its machines one after the other, and served until the second. Started by hand eight minutes later, it was ready in 7 s. All 7,386 confirmed writes were there, and the 25 other checks found nothing.
+
+## The second run
+
+It ran 2c115e9b with that fix, and the same seed and plan, for 330 s. **All 27 checks that it tried passed,** over 41,226 confirmed writes and 36 of unknown outcome.
+
+| Lost power | Writes |
+|---|---|
+| Each of the four machines in turn, for 4 s | Went on in every 5 s |
+| All four at once, for 3 s, twice | Were back within about 13 s of the cut |
+| Two with members, a second apart, for 5 s | The same |
+
+Nobody had to step in. The disks were not slowed, so a sync took under a millisecond, and a reply that only just overtook its sync could have gone unseen. The simulator's broken variants cover that. A cut here also saves all creates and renames
+at any sync, so a missing sync of a folder would not show.

@@ -126,3 +126,18 @@ followers on crowded hosts.
 
 1. How long do requests stop when the leader's zone is cut off, and is any refused?
 2. Does the lead still pass without need, and does the shape hold?
+
+One cluster ran 2c115e9b with the seed 58169, for 14 minutes and 78 core-hours. The hosts withheld 7 to 10% of the storage machines' time, and 40% on the worst. The floor's p99 was 46 ms before loading and 85 at the end. By the first, the limits are
+60 ms for traversals and 74 for writes. No answer was wrong in 5.0 million.
+
+| Run at 19,200 a second | Traversals' p50, p99, ms | Writes' p99 | Refused | CPU a traversal: nodes, proxies, µs | Index builds: mean, longest, s |
+|---|---|---|---|---|---|
+| The first minute | 16, 54 | 102 | 0 | 1,150, 500 | 9, 14 |
+| The second | 16, 91 | 116 | 0 | 1,130, 490 | 8, 10 |
+| 90 s, with the leader's zone cut off for 35 | 17, 80 | 119 | 1 read | 1,070, 500 | 11, 22 |
+
+1. **Nothing stopped.** The worst second's p99s were 299 and 326 ms, and four seconds were over twice the traversals' limit. The slowest read took 2.5 s, and one was refused. This does not prove T15, though. The cut takes about a second to reach all machines, and a
+   follower replaced the leader within that second, for answering late. The old leader still heard of it.
+2. **The lead still passes, and the shape does not hold.** It passed five times for stolen time, all before the first measured minute, each time to a host with under half the share. Followers stood four more times against a leader that took 25 to 71 ms to answer, three of them under
+   load. In two of those the lead changed hands twice within 50 ms. So a fair comparison of hosts did not make elections rare on these members. Slow writes spent 24 to 33% of their time on the slower backup, 19 to 31% in the commit, and 12 to 13% reaching the primary.
+   With traversals within their limit in the first minute, that minute does meet [the condition for writes that pass a copy](any-two.md). The second does not, nor do the 96 machines.
