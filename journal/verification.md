@@ -403,3 +403,18 @@ strict. Each still fails on 271d43c0. One other needs four cores to itself, and 
 Both passed when run alone.
 
 The broken variants were not run as a whole on this code.
+
+## Upgrades with the newest features
+
+A run with `--upgrade-to` left out serializable transactions and the follower, since both need format level 3. They now start as soon as `admin finalize` has succeeded, so they meet
+data and history that the earlier release wrote. The round that finalizes still has its faults and its calm spell, so even the shortest run checks them.
+
+That alone would have checked only the next upgrade: the last release was upgraded by its own `verify`, which knows neither feature. `--upgrade-from` lets today's `verify` start on the earlier build.
+
+| Run from 0.3.1 to beb79eaf, `--planned --feed --copies --rate 150` | Result |
+|---|---|
+| Seed 7001, beside a simulator and four other clusters on five cores | Stopped by hand in its first round, as it was too slow. All its violations came after that stop |
+| Seed 7002, the same with the JVM's first compiler only | Passed all 30 checks, with 926 serializable commits and a restore from the follower's copy |
+
+The second printed "the format level was 2, and is 0", because no leader had answered that `status` in time. Both tests of upgrades assert on that line, so `verify` now waits for a status that has a level.
+[The final check](final-check-0.4.0.md) has the later runs.
