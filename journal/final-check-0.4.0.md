@@ -2,7 +2,7 @@
 
 This entry has the runs of `verify`, the upgrades, the broken variants and the scripts of earlier bugs. A model that wrote none of the servers' code made them. The last
 commit that changes a server is 2c115e9b. Every run is listed. **None lost a write or gave a wrong answer, but the check does not hold:** two answers were late, and
-a storage node once ran out of heap.
+a storage node once ran out of heap, shortly before that commit.
 
 ## `verify` on 2c115e9b
 
@@ -41,4 +41,66 @@ serializable reader of a range. The check of 0.3.1 [failed in the same way](bugs
 ## The five format versions
 
 `StoredClusterTest` has a killed cluster and a backup from each. `theClusterOpensWholeAndTakesWrites`, `itIsStillWholeAtTheNewestLevelAndAfterAKill` and `itsBackupRestoresWhole`
-each run for all five.
+each run for all five. Its 18 cases passed in the test suite's run on 69f57aec, which has the same servers, and so did both tests of upgrades.
+
+## The scripts of earlier bugs
+
+There are 281, and each ran on at least one of two commits. The cores were too few to run all on the last.
+
+| Commit | Scripts | How |
+|---|---|---|
+| beb79eaf, before the last changes | 219 | Four to seven at a time on five cores, beside other runs. All but the first 30 had the JVM's first compiler only |
+| 2c115e9b | 163 | Three to six at a time on six cores. They are the 62 that had not run, those that had failed, the three of plain use, and 90 on commits, transactions, the catalog, Cypher, applications and replication |
+
+So **118 ran only on beb79eaf**, where they passed. The three scripts of plain use, which showed this release's first bugs, passed on both, and so did their three Cypher cases.
+The 22 other recorded answers of Neo4j matched on beb79eaf. Seventeen scripts did not always exit with 0.
+
+### A node ran out of heap
+
+**Open.** In `large-cold-rows-exhaust-the-heap` on beb79eaf, 40 clients read cold rows of 15 MB from nodes with the least heap. One node of three ended with an `OutOfMemoryError`. The script had
+under one core, and the first compiler only. Its logs were not kept. Release 0.3.1 had passed it.
+
+Twelve more runs asked for a dump of the heap, and none gave one:
+
+| Runs | Result |
+|---|---|
+| Two on beb79eaf, with the first compiler | Passed |
+| Four on 2c115e9b: as it is, with no rest before the restart, and two with 90 s of reads | Passed |
+| Two on 2c115e9b with pauses of up to a second, of the proxy, or of the blob service and a node | Passed |
+| Four on 2c115e9b, each on one core with the first compiler | Three passed. One reached its limit of nine minutes at its last step |
+
+A guess, from reading: `FetchBudget` lets reads take an eighth of the working heap and reckons with eight copies, while `JobMemory` lets jobs take most of that same heap. Neither counts the other, so a
+merge of large rows beside those reads could exceed it. No run showed that.
+
+### Outdated by a deliberate change
+
+A mended copy of each passed on 2c115e9b. The copies were not run on the releases that had the bugs, and nobody else has checked them. The last five were outdated before this release, and four of them [had been mended then](bugs/030-e5-outdated-reproductions.md).
+
+| Script | What changed | The copy |
+|---|---|---|
+| `feed-has-edges-without-ends-around-expiry` | [A late edge is refused](bugs/031-a7-late-edges-under-a-cutoff.md) | Passes `dropLateEdges` |
+| `retention-follows-the-proxys-clock` | [A slow proxy cannot set a retention](bugs/031-a7-fast-clocks-expired-edges-early.md) | Requires that refusal with nothing expired, and then the right result through another proxy |
+| `erase-sticks-when-deletes-answer-404` | [`admin erase` fails on what it cannot know](bugs/031-21-erasure-that-cannot-know.md) | Passes `--vouch-for-store` |
+| `concurrency-limit-stays-down` | [Short reads use the core address](one-connection.md), which the script did not delay, so its surge was no overload | Delays both addresses. The surge met 3,173 refusals, and the load after it none |
+| `batch-count-too-low` | A batch in doubt has its own message | Allows one more batch only after that message |
+| `replay-repeats-admin-calls` | A user does not exist before the commit | Promotes a user who exists |
+| `node-cut-from-bucket-stops-all-writes` | That node no longer leads | Does not wait for that, and allows no failed write |
+| `proxy-clock-stops-retention` | An expired edge is refused | Writes the edges before the retention is set |
+| `limited-user-reads-forbidden-keys` | A limited user sees a smaller graph, and is not refused | Requires the answers of a graph without the hidden vertex, also for 1,000 guessed keys |
+
+The first copies of `batch-count-too-low` and `replay-repeats-admin-calls` had mistakes of their own, a pattern and a role's name, and failed once in their set-up.
+`erase-misses-old-versions-after-a-restore` exits with 0, but now would whatever the store keeps, since it lacks `--vouch-for-store`. With that flag it passes too.
+
+### Failed on full cores
+
+Each passed when it was run again unchanged. That does not prove the cause.
+
+| Script | The failure | The other runs |
+|---|---|---|
+| `schema-changes-starve-writes`, on 2c115e9b | A write of 400,000 edges was refused as retryable after 28.5 s, because its proxy's session had expired. That is not the script's bug, which is a declined commit. Its logs were not kept | It took 20 s on the same full cores, 6.8 s on three free ones, and 9.8 s on beb79eaf |
+| `long-log-never-joins`, on 2c115e9b | The script signalled a process that was gone. It gives `up` 2 s, and probably read the id from before the restart | Passed on three free cores, and on beb79eaf |
+| `elections-put-off-a-zones-repair`, on 2c115e9b | A node was suspected with no fault, which the script reports as too busy a machine | Passed on four free cores |
+| `retired-node-delays-repair`, on 2c115e9b | A `status` had no answer from a leader | Passed with fewer beside it |
+| `jdbc-max-connections-breaks-metadata`, on 2c115e9b | The driver's limit of 1 s to connect ran out | The same |
+| `discard-skips-admin-calls`, on beb79eaf | Setting 24 passwords took over 60 s | Passed on 2c115e9b |
+| `damaged-last-frames-lose-acknowledged-writes`, on beb79eaf | Six times the kill did not find the write in the log's last frame | Passed on 2c115e9b, and on beb79eaf with a line added that prints the frames |
