@@ -8,6 +8,7 @@ Near its peak, `churn` had a *bad second*, with writes' p99 over 50 ms, in about
 3. **Needless benchings,** on any machine that is not quiet. One turns a bad second into thirty.
 
 **The three changes below were not compared on a quiet machine, so no gain in the peak is shown.** The aim of 26,000 a second is missed.
+The later compiling then [lost on a quiet machine](main-job-against-0.3.1.md#later-compiling-loses), and was taken out.
 
 "Quiet" is a 32-core AMD EPYC virtual machine that ran nothing else. "Shared" is one whose other 24 cores were busy, with the cluster's folders in memory, so that its
 disk could be no cause. Both ran the small shape on 8 cores. Figures from the shared one are single runs.

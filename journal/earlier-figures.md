@@ -1,7 +1,7 @@
-# The manual's figures before release 0.3.0
+# The manual's figures of earlier releases
 
 These sections left the manual because they were measured on release 0.2.1 or earlier, which is what "Keystone" means in them.
-[The figures of 0.3.0](figures-of-0.3.0.md) replace them.
+[The figures of 0.3.0](figures-of-0.3.0.md) replace them, and [the last section](#the-performance-page-of-release-031) has the page of release 0.3.1.
 
 ## Peak rate
 
@@ -48,12 +48,12 @@ The machine was a 32-core AMD EPYC (family 25) virtual machine that ran nothing 
 
 ## Latency against throughput
 
-![Traversals' median and 99th percentile against their rate, for the three systems](../docs/latency.png)
+![Traversals' median and 99th percentile against their rate, for the three systems](latency.png)
 
 **This chart is of release 0.1.0**, on another machine, so its peaks (the hollow points) differ from the table's. Each line is a freshly
 loaded system, offered rising rates for 8 s each, and such short runs hold more than the peak. Rates that failed are left out: 14,586 for
-PostgreSQL and 5,140 for Neo4j. Keystone's line ends at the last rate tried. [latency.gnuplot](../docs/latency.gnuplot) draws it from
-[latency.dat](../docs/latency.dat).
+PostgreSQL and 5,140 for Neo4j. Keystone's line ends at the last rate tried. [latency.gnuplot](latency.gnuplot) draws it from
+[latency.dat](latency.dat).
 
 ## The main job on twelve machines
 
@@ -274,3 +274,148 @@ Offered 45,000 traversals a second for a minute, the same cluster **served 21,47
 A refusal is sent at once, but costs the proxy about half as much as a request. So the proxy then [pauses](../docs/teams.md#overload) the refused
 connection, and most of a large excess finds no free connection in its client's pool instead. With that pause, a refusal held its connection
 for a median of 655 ms.
+
+## The performance page of release 0.3.1
+
+Only the three shapes were measured on 0.3.1. The rest is from just before 0.3.0, and the fixes since then cost the main job [about 5% of CPU](cost-of-fixes-0.3.0.md).
+All runs were on 32-core AMD EPYC virtual machines on shared hosts, and no checked answer was wrong.
+
+### The main job in three shapes
+
+This is `churn` on release 0.3.1, with three replicas and fsync on. Each cell is the range of three runs of 60 s. No request failed.
+
+| | Small | Light | Deep |
+|---|---|---|---|
+| Size; storage nodes | 4; 4 | 2; 12 | 12; 4, with four partitions |
+| Cores | 8, and 4 for the load | 32, shared with the load | 32, shared with the load |
+| Traversals a second | 13,000 | 4,800 | 6,000 |
+| Runs that held | **3 of 3** | **3 of 3** | **1 of 3** |
+| Traversals' p50, ms | 9.8 to 11.1 | 9.6 to 9.7 | 8.7 to 8.8 |
+| Their p99 | 22.9 to 35.6 | 19.3 to 19.8 | 19.5 to 21.9 |
+| Writes' p99 | 32.8 to 49.4 | 25.3 to 26.5 | 37.6 to 41.7 |
+| CPU a traversal, µs | 404 to 456 | 1,304 to 1,349 | 743 to 764 |
+| The longest index build, s | 8.4 to 9.2 | 6.5 to 7.2 | 18.9 to 37.5 |
+
+The deep shape kept its p99, but twice an index took longer than the 20 s allowed. Its host was busy. The small shape has little room, and one stall can fail a run.
+
+```sh
+export KEYSTONE_JAVA_OPTIONS=-Xmx16g
+run='./keystone bench churn --up=--disk-cache=4g'
+$run --seed 27653 --size 4 --nodes 4 --server-cores 0-7 --load-cores 8-11 --warmup 25 --seconds 60 --rate 13000   # small
+$run --seed 83419 --size 2 --nodes 12 --rate 4800                  # light
+$run --seed 59021 --size 12 --nodes 4 --partitions 4 --rate 6000   # deep
+```
+
+### The main job on 8 cores
+
+This is the small shape (72 million edges, 15% in memory) at other rates, **measured only before release 0.3.0**. Keystone
+held 15,000 traversals a second for 60 s in three runs of six. Release 0.2.1 held 9,500 in
+five of six, and 13,000 in one of three. The ratio of the best runs is 1.3, and a traversal took a little over half the CPU.
+Release 0.2.1 ran without expiry, which stalls its index builds.
+
+| The range of all whole runs | Rate | Runs that held | Traversals' p50, ms | Their p99 | Writes' p99 | Busy cores | CPU a traversal, µs |
+|---|---|---|---|---|---|---|---|
+| Keystone | 15,000 | 3 of 6 | 9.7 to 12.7 | 22 to 93 | 32 to 108 | 5.1 to 6.0 | 367 to 402, in three |
+| | 16,500 | 2 of 3 | 10.2 to 10.8 | 27 to 52 | 37 to 88 | 5.6 to 5.9 | |
+| | 17,500; 20,000 | 0 of 3 each | | | | | |
+| Release 0.2.1 | 8,000 | 3 of 3 | 2.6 to 3.0 | 14 to 17 | 26 to 29 | 6.6 to 6.7 | 825 to 834 |
+| | 9,500 | 5 of 6 | 2.9 to 7.1 | 18 to 49 | 33 to 62 | 6.5 to 6.8 | 687 to 719, in three |
+| | 11,000 | 0 of 3 | 5.1 to 5.7 | 37 to 42 | 54 to 58 | 6.6 to 7.0 | |
+| | 13,000 | 1 of 3 | 4.6 | 26 | 38 | 7.0 | |
+
+The builds took turns, and each run tried its rates in rising order on a freshly loaded cluster. **A busy host lowers the peak**, and one stall
+can fail a step: Keystone misses with one or two cores idle.
+
+```sh
+KEYSTONE_JAVA_OPTIONS=-Xmx16g ./keystone bench churn --size 4 --nodes 4 --up=--disk-cache=4g \
+  --server-cores 0-7 --load-cores 8-11 --seed 70301 --warmup 25 --probe 60 \
+  --rate 15000 --sweep 17500,20000   # release 0.2.1: --keystone FILE --no-expiry --rate 9500 --sweep 11000,13000
+```
+
+Two variants ran once each, and were offered no more than this.
+
+| `churn` with | Rate | Held | p99 of traversals, writes, ms | Busy cores |
+|---|---|---|---|---|
+| `--uniform`, for 30 s | 13,000 | Yes | 21.8, 32.0 | 5.1 |
+| `--window-percent 12`, for 30 s | 11,000 | Yes | 23.2, 34.0 | 5.1 |
+
+### `fraud` before release 0.3.0
+
+This is `fraud` at size 1 (18 million edges, all in memory), on 8 cores, beside PostgreSQL 18 and Neo4j Community 2026.08.1. A rate holds if
+traversals and writes keep p99 ≤ 50 ms for 60 s.
+
+| | Keystone | PostgreSQL | Neo4j |
+|---|---|---|---|
+| **In turns: the highest of three rates offered, which held** | **17,300** | 10,600 | 5,300 |
+| Traversals' p50 and p99, ms | 12.4, 33.0 | 0.7, 25.5 | 1.2, 35.3 |
+| Writes' p50 and p99 | 20.1, 44.3 | 1.3, 26.5 | 2.4, 41.7 |
+| Busy cores | 6.0 | 6.2 | 6.6 |
+| Seconds to load the CSV files, all three at once | 14.3 | 22.1 | 49.4 |
+| Stored bytes an edge, vertices included, for one copy | 27.9 | 148.7 | 93.9 |
+| **All three at once on one machine and disk: the peak of a search** | **11,428** | 6,737 | 3,672 |
+| CPU for a traversal and its share of writes, µs | 368 | 693 | 1,527 |
+
+Each is a single run. The rates in turns are lower bounds, since no system was pushed until it failed.
+
+| Keystone's busy cores by role | Storage nodes | Proxy | Directory | Blob service |
+|---|---|---|---|---|
+| `fraud` at 13,000 a second | 2.44 | 1.94 | 0.39 | 0.04 |
+| `churn` at 15,000 | 2.87 | 2.30 | 0.47 | 0.23 |
+
+A traversal costs more at lower rates, since fewer share each message, log write and round of the directory.
+
+```sh
+export KEYSTONE_JAVA_OPTIONS=-Xmx16g
+run='./keystone bench fraud --seed 70201 --server-cores 0-7 --load-cores 8-11 --warmup 25 --probe 60'
+$run --system keystone --rate 13000 --sweep 15000,17300
+$run --system postgres --rate 8000 --sweep 9200,10600
+$run --system neo4j    --rate 4000 --sweep 4600,5300
+```
+
+### Through the official drivers
+
+This is Keystone's CPU for a request of [the wider workloads](../docs/workloads.md), over Neo4j's, with 16 clients of the Java driver and 8 cores.
+Each cell is the median and range of three short runs, made side by side, of `keystone bench wide --clients 16 --seconds 8 --warmup 20`.
+`identity` ran first, while both servers were still warming up.
+
+| Reads are | `identity` | `payments` | `laundering` |
+|---|---|---|---|
+| Auto-commit statements | 0.72 (0.70 to 0.73) | 0.98 (0.96 to 1.07) | 1.24 (1.21 to 1.34) |
+| Managed transactions | 0.70 (0.70 to 0.78) | 0.98 (0.87 to 1.00) | 1.10 (1.07 to 1.14) |
+
+A client that waits for each answer does not wait for batches. These are medians of three runs with the JavaScript driver, on three nodes and 8 cores.
+
+| Keystone, then release 0.2.1 | Clients | p50, ms | Requests a second | CPU a request, µs |
+|---|---|---|---|---|
+| A read of two hops | 1 | 0.63, 0.62 | 1,450, 1,487 | 561, 587 |
+| | 16 | 2.9, 3.3 | 4,628, 4,511 | 449, 379 |
+| One new edge | 1 | 2.5, 2.9 | 384, 320 | 3,246, 3,604 |
+| | 16 | 4.5, 6.6 | 3,367, 2,355 | 1,249, 1,026 |
+
+### What history and rights cost
+
+These are two runs of `churn` at size 1 and 4,000 traversals a second, with four clusters side by side. The differences are about as large as the noise.
+
+| CPU a traversal, µs | First run | Second |
+|---|---|---|
+| Without [the archive](../docs/history.md) | 826 | 732 |
+| With it, the default | 812 | 779 |
+| With [the change feed](../docs/change-feed.md) on too, and no consumer | 850 | 795 |
+| As [a limited user](../docs/rights.md) | 840 | 776 |
+
+### The targets of those releases
+
+Results are from before release 0.3.0 unless they say otherwise.
+
+| Measure | Target | Result |
+|---|---|---|
+| `churn` on 8 cores | 24,000 a second, and 3 times release 0.2.1 | **Missed**: 16,500 at best, and 1.3 times |
+| Its CPU for a traversal | 280 µs | **Missed** in release 0.3.1, by the [small shape](#the-main-job-in-three-shapes) |
+| The same at 400 a second for each node | 600 µs | **Missed** in release 0.3.1, by the light shape |
+| `fraud` against PostgreSQL; against Neo4j | 3 times; 6 | **Missed**: 1.6 to 1.7; 3.1 to 3.3 |
+| The wider workloads' CPU, against Neo4j's | Half | **Missed**: 0.7 to 1.2 |
+| One new edge with 16 clients | 400 µs | **Missed**: 1,249 |
+| A lone client's median | No worse than release 0.2.1 | Met |
+| The archive's CPU; with the feed too; a limited user's | 3% more; 10%; 5% | Not settled: -2 and 6%; 3 and 9%; 3 and 0% |
+| Stored bytes an edge | 32 | Met: 27.9 |
+| Loading, against the faster peer | 3 times as fast | **Missed**: 1.4 to 1.5 |

@@ -14,7 +14,7 @@ and not kept, made it wait before its warm-up. Only comparisons of CPU stayed si
 
 ## The main job: dfb204f4 against 22c4b910
 
-[The performance page](../docs/performance.md#the-main-job-on-8-cores) has the command, and pools these runs with [the earlier six](peak-after-stalls.md).
+[The manual of that time](earlier-figures.md#the-main-job-on-8-cores) has the command, and pools these runs with [the earlier six](peak-after-stalls.md).
 The host withheld **761 s** during the first three runs, and 3 s during the last three. "Stopped" is a step that the benchmark gave up.
 
 | In order | Seed | Rate | Held | Traversals | Writes | Busy cores | CPU, µs | Longest index build, s |

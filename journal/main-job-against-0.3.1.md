@@ -27,8 +27,6 @@ The ideas that were expected to give most have now been tried. [Shared runs of r
 takes over 2%. Not yet tried or repeated: the compiler's default inlining, which gave 6% of the loops and slowed starts; fewer requests that only confirm uploads, which are 40% of the bucket's; and the cause of the bad
 seconds, which end the peak while cores are idle.
 
-`bench fraud --system postgres --standbys 2` works, but has not been measured.
-
 ## Again, with cheaper jobs and fewer bad seconds
 
 The same method compared 0.3.1 with servers that have [cheaper background work](cheap-background-work.md) and [the cures for bad seconds](bad-seconds.md). No answer was wrong.
@@ -46,4 +44,20 @@ The miss served 14,821 a second, and 117,766 of its requests found no free conne
 
 - **There is still no gain in CPU or in the peak.** The new servers held 14,000 three times, but the old ones' misses met a little more withheld time.
 - **At 17,000 the new servers have now looked worse twice.** In each side's one quiet run the p99 was 598 ms against 55. The later compiling of [bad-seconds](bad-seconds.md) is a suspect, and so are 60% more index builds in a run.
-  Neither was tested. That is the first thing to settle.
+
+## Later compiling loses
+
+beb79eaf took turns with the same code less 54d2c218, which had made nodes optimize a method after 30,000 calls and not 10,000, and proxies after 3,000 and not 750.
+This is the small shape at 17,000 a second, with seed 58211. The host withheld under 1 s in every run. No run held, and no answer was wrong.
+
+| | Traversals' p99, ms | Writes' p99 | CPU, µs | The nodes' cores | The proxy's | Seconds with writes' p99 of 51 ms or more | Index builds |
+|---|---|---|---|---|---|---|---|
+| Later compiling | 92, 68, 131 | 103, 78, 142 | 369, 385, 375 | 3.04, 3.23, 3.13 | 2.59, 2.67, 2.58 | 20, 17, 13 | 20, 20, 20 |
+| **As before** | 59, 41, 88 | 76, 57, 103 | 361, 351, 367 | 2.89, 2.86, 2.96 | 2.62, 2.49, 2.67 | 13, 9, 17 | 19, 20, 19 |
+
+The earlier thresholds won every pair, so they are back (5aec1875). The time in C1's code, which a profile had put at 2% of a node's core loop, costs the nodes 7%. The proxy shows no difference, and
+the two roles were not tried apart. With the later compiling, 3 requests were refused in one warm-up.
+
+That explains 4% of CPU, but not a p99 of 598 ms, which did not come back. The effect of more index builds is still untested.
+
+Seconds 15 to 18 were among the worst in all six runs. The hot accounts change every 3 s, so that is probably a heavy account of this seed. If so, a peak belongs to its seed as much as to its host.
