@@ -61,3 +61,25 @@ the two roles were not tried apart. With the later compiling, 3 requests were re
 That explains 4% of CPU, but not a p99 of 598 ms, which did not come back. The effect of more index builds is still untested.
 
 Seconds 15 to 18 were among the worst in all six runs. The hot accounts change every 3 s, so that is probably a heavy account of this seed. If so, a peak belongs to its seed as much as to its host.
+
+## The release's servers
+
+2c115e9b took turns with df25f7de, with the start-up cache and new seeds. [The manual](../docs/performance.md#the-main-job) has the commands. The small shape ran 16,000 straight after 14,000, on the same cluster.
+Its withheld time covers both, and is the guest's count of stolen time, as is the light shape's. In the deep shape the new servers went first, and time ran out before the old ones' third run. No answer was wrong.
+
+| Shape, rate, seed | Servers | Held | Traversals' p99, ms | Writes' p99 | CPU, µs | An index build, s | Seconds that the host withheld |
+|---|---|---|---|---|---|---|---|
+| Small, 14,000, 64577 | df25f7de | 2 | 27, 32, 2,916 | 39, 45, 2,933 | 385, 413, 489 | 8.3 | 1, 1, 135 |
+| | 2c115e9b | 1 | 25, 70, 89 | 39, 90, 100 | 394, 439, 475 | 5.2 | 1, 1, 38 |
+| Then 16,000 | df25f7de | 1 | 65, 36, stopped at 2 s | 75, 48 | About 360, 370 | | |
+| | 2c115e9b | 2 | 23, 29, stopped at 3 s | 34, 41 | About 330, 360 | | |
+| Light, 4,800, 29153 | df25f7de | 2 | 21, 20, 38 | 27, 27, 61 | 1,371, 1,442, 1,744 | 6.1 | 2, 2, 932 |
+| | 2c115e9b | 3 | 20, 20, 20 | 27, 28, 29 | 1,461, 1,470, 1,388 | 3.9 | 2, 33, 273 |
+| Deep, 6,000, 86243 | df25f7de | 0 of 2 | 17, 19 | 29, 37 | 588, 759 | 23.5 | 3, 366 |
+| | 2c115e9b | 2 | 18, 315, 19 | 33, 205, 32 | 680, 700, 709 | 12.1 | 44, 32, 42 |
+
+- **The peak and the CPU are level.** Each side held three of its six minutes in the small shape. In quiet pairs the new servers took 2 to 7% more CPU at 14,000 and in the light shape, and 2 to 9% less at 16,000.
+- **The new servers missed 14,000 on a quiet host, and then held 16,000.** That points at warming up, which outlasts the 25 s. In their third run, 11,243 requests were refused in the warm-up.
+- **The deep shape's builds now end in time.** The old servers stalled in both runs, for 60 and 41 s. The new ones' miss was 736 refusals with "No replica can answer in time", so [those](hand-over-refusals.md) are not gone.
+- **The directory has grown dearer:** 0.53 to 0.61 cores in the small shape against the old servers' 0.42 to 0.45. It took 0.40 at 17,000 in the comparison above. Starting in unprofiled code (c78c2487) came in between, and is a suspect
+  for this and for the slower warming. It was not tested.
