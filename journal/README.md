@@ -205,6 +205,7 @@ product as it is now.
 | [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
 | [wide-causes](wide-causes.md) | Experiments on 48 machines: loops wait for cores, and spells of stalls were benched |
 | [wide-with-faults](wide-with-faults.md) | 96 machines on crowded hosts, with pauses and a loss of power |
+| [check-of-0.4.0](check-of-0.4.0.md) | An outside check of the release's promises under faults. [promise-check.patch](promise-check.patch) applies to that checker, not to this repository |
 | [final-check-0.4.0](final-check-0.4.0.md) | `verify`, upgrades, the simulator and the scripts of earlier bugs, on the release's code |
 | [peers-with-standbys](peers-with-standbys.md) | `fraud`'s peak beside PostgreSQL with two standbys, and the first version |
 | [power-cuts](power-cuts.md) | Cuts of power on real machines, under checked load |

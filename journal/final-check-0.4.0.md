@@ -28,6 +28,11 @@ Both are statements that are replayed when a rival writes their label, and each 
 Its entry for the second statement at another time, 3.4 s, has 1.4 s for stalls of the proxy and 0.3 s for stalls of nodes. The first fits two known issues, the starved start and the
 serializable reader of a range. The check of 0.3.1 [failed in the same way](bugs/030-final-check.md#verify-on-four-cores).
 
+## The simulator
+
+Seeds 1 to 1,001 passed on 2c115e9b's servers: the first hundred in the test suite, and the others by `keystone simulate`. The aim was 4,000, which would have taken the whole machine for about 45 minutes.
+The [outside check](check-of-0.4.0.md) and the [cuts of power](power-cuts.md) have entries of their own.
+
 ## Broken variants
 
 `sim/broken-rules/run` itself ran these on beb79eaf, and each was caught.
