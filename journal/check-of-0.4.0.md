@@ -48,12 +48,15 @@ that applies entries late also counts from late, and the leader had just changed
 **A follower that is often interrupted stays far behind.** With a fault of a follower or its bucket about every 10 s, on full cores, the lag was mostly 15 to 55 s.
 Between faults it was 1.0 to 1.6 s. Back from 85 s away, beyond a history of a minute, it took 30 and 41 s to reach the time of its return. This was not traced.
 
-**Two old checks were out of date**, and were replaced. Nobody else has reviewed the replacements.
+**Two old checks were out of date**, and were replaced. A second reader agreed that both were outdated, and that the patch loosens nothing else.
 
 - A limited user at a checkpoint was expected to see what the labels of that time allowed. [Today's labels count too](../docs/rights.md), so 53 reads failed.
   The model now follows that rule. Where a label changed during the read, it tries each combination, and leaves the read undecided if over eight vertices are in
-  doubt, as happened up to three times in a run. It also reads every checkpoint as that user once writes have stopped, when nothing is in doubt.
-- `expiry` relied on `expireBefore` dropping late edges. It now passes `dropLateEdges`, and a new check covers the refusals.
+  doubt, as happened up to three times in a run. It also reads every checkpoint as that user once writes have stopped.
+  **The second reader found this replacement less strict than the old check, and it has not been mended.** An undecided read is one that matched no combination that was tried, so it could hide a leak. A vertex that one
+  transaction deletes and makes again may have either set of labels, even after writes stop, where the manual names one. So these runs do not show that a limited user's reads at a checkpoint are right.
+  The model should follow that rule exactly, always check the vertices that are not in doubt, and fail on an undecided final read.
+- `expiry` relied on `expireBefore` dropping late edges. It now passes `dropLateEdges`, and a new check covers the refusals. That one is as strict.
 
 ## On the final servers
 
