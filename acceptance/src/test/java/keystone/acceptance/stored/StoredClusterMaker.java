@@ -33,6 +33,7 @@ final class StoredClusterMaker {
       features.write();
       StoredSearches searches = new StoredSearches(graph);
       searches.write();
+      new StoredReleases(graph).write();
       StoredHistory history = new StoredHistory(graph);
       history.turnFeedOn();
       for (int round = 1; round <= StoredFiles.ROUNDS_IN_SEGMENTS; round++) {

@@ -86,10 +86,10 @@ final class StoredClusterTest {
   }
 
   /** Only its blob service runs, since its nodes would drop history that old. */
-  @Test
-  void itsBucketAloneRestoresItsLastWrite(@TempDir Path stored)
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_5", "VERSION_6"})
+  void itsBucketAloneRestoresItsLastWrite(StoredFiles version, @TempDir Path stored)
       throws IOException, InterruptedException {
-    StoredFiles version = StoredFiles.VERSION_5;
     version.unpack(stored, 0);
     int port = TestCluster.freePort();
     ProcessBuilder command =

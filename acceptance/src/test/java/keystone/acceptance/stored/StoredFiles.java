@@ -20,7 +20,8 @@ enum StoredFiles {
   VERSION_2("stored-cluster-2.tar.gz"),
   VERSION_3("stored-cluster-3.tar.gz"),
   VERSION_4("stored-cluster-4.tar.gz"),
-  VERSION_5("stored-cluster-5.tar.gz");
+  VERSION_5("stored-cluster-5.tar.gz"),
+  VERSION_6("stored-cluster-6.tar.gz");
 
   static final int PARTITIONS = 4;
 

@@ -118,6 +118,11 @@ final class StoredGraph implements AutoCloseable {
       constraints =
           Stream.concat(constraints.stream(), Stream.of("customer_key")).sorted().toList();
     }
+    if (version.isAtLeast(StoredFiles.VERSION_6)) {
+      new StoredReleases(this).assertWhole();
+      vertices += StoredReleases.CARDS;
+      constraints = Stream.concat(constraints.stream(), Stream.of("card_key")).sorted().toList();
+    }
     assertThat(ask("MATCH (n) RETURN count(n)", 0)).isEqualTo(list(vertices));
     assertThat(ask("MATCH (d:Draft) RETURN d.round", 0)).isEqualTo(list(rounds));
     assertThat(ask("SHOW CONSTRAINTS YIELD name RETURN name ORDER BY name", 0))
