@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>keystone</groupId>
   <artifactId>keystone</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <name>Keystone</name>
   <description>A sharded graph store behind a Bolt and Cypher proxy</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>keystone</groupId>
     <artifactId>keystone</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>keystone-wire</artifactId>
   <dependencies>

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>keystone</groupId>
   <artifactId>keystone-peer-neo4j</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <dependencies>
     <dependency>

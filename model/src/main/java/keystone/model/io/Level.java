@@ -12,7 +12,10 @@ public enum Level {
   SECOND,
 
   /** What release 0.4.0 changed. */
-  THIRD;
+  THIRD,
+
+  /** What the fixes of release 0.4.1 changed. */
+  FOURTH;
 
   /** The number of this build's own level. */
   public static final int NEWEST = values().length;
