@@ -49,7 +49,7 @@ final class TickForwarderTest {
     Simulation simulation = new Simulation(1);
     List<Integer> tags = new ArrayList<>();
     simulation.newProcess("leader", new Levels(2, 2)).listen(LEADER, (_, tag, _) -> tags.add(tag));
-    SimProcess proxy = simulation.newProcess("proxy");
+    SimProcess proxy = simulation.newProcess("proxy", new Levels(2, 3));
     proxy.level().hear(Level.THIRD.number());
     Peer member = proxy.connect(LEADER, (_, _, _) -> {});
     Tick certified = tick(List.of(new Certificate(1, 1, false, new long[] {2}, new long[] {3})));

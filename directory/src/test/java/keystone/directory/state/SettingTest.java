@@ -38,14 +38,15 @@ final class SettingTest {
 
   @Test
   void atTheSecondLevelOnlyASettingOfTheSameTypeIsARivalEvenInTheSameEntry() {
+    Levels second = new Levels(Level.SECOND.number(), Level.SECOND.number());
     apply(new Command.Found(1, 1, 1, Level.SECOND.number()));
     for (int nonce = 1; nonce <= 3; nonce++) {
-      apply(new Command.OpenSession(nonce, null, Levels.OF_THIS_BUILD));
+      apply(new Command.OpenSession(nonce, null, second));
     }
     long seen = state.version();
     apply(set(1, seen, new TimeCommand.SetTimeProperty(5, 0)));
     state = DirectoryState.restore(state.snapshot());
-    apply(new Command.OpenSession(4, null, Levels.OF_THIS_BUILD));
+    apply(new Command.OpenSession(4, null, second));
     apply(
         setWindow(2, seen, 365),
         setWindow(3, seen, 3),

@@ -26,7 +26,7 @@ final class ActivityTest {
   private int asker;
 
   ActivityTest(boolean isFinalized) {
-    cluster = isFinalized ? new CalmCluster(2) : CalmCluster.beforeUpgrade(2);
+    cluster = isFinalized ? new CalmCluster(2) : CalmCluster.ofSecondLevel(2);
   }
 
   @BeforeEach

@@ -151,11 +151,24 @@ final class CalmCluster {
 
   /** One that writes what release 0.3.0 did, until {@link #finalizeUpgrade}. */
   static CalmCluster ofFirstLevel(int partitions, NodeSettings settings) {
+    return ofBuild(Levels.ONLY_FIRST, partitions, settings);
+  }
+
+  /** The same for release 0.3.1. */
+  static CalmCluster ofSecondLevel(int partitions, NodeSettings settings) {
+    return ofBuild(new Levels(Level.SECOND.number(), Level.SECOND.number()), partitions, settings);
+  }
+
+  static CalmCluster ofSecondLevel(int partitions) {
+    return ofSecondLevel(partitions, NodeSettings.tiny());
+  }
+
+  private static CalmCluster ofBuild(Levels build, int partitions, NodeSettings settings) {
     return new CalmCluster(
         1,
         new Scenario(3, 0, partitions, 2, false, List.of(Fault.UPGRADE)),
         settings,
-        machine -> machine.restartAs(Levels.ONLY_FIRST));
+        machine -> machine.restartAs(build));
   }
 
   /** Starts some work in a transaction of a proxy. */
@@ -261,9 +274,13 @@ final class CalmCluster {
     });
   }
 
-  /** The cluster's own operator is of too late a build for that. */
   private void upgradeTo(Levels build) {
     restartAs(build);
+    finalizeAs(build);
+  }
+
+  /** Raises the level to an earlier build's, for which the cluster's own operator is too new. */
+  void finalizeAs(Levels build) {
     SimProcess outside = simulation.newProcess("operator-" + build.newest(), build);
     AdminClient operator = new AdminClient(outside, outside, members);
     List<CompletableFuture<?>> calls = new ArrayList<>();
@@ -275,7 +292,7 @@ final class CalmCluster {
     });
   }
 
-  private void restartAs(Levels build) {
+  void restartAs(Levels build) {
     processes.clear();
     databases.clear();
     cluster.machines().forEach(machine -> machine.restartAs(build));

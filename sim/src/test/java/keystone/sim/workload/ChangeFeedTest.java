@@ -235,7 +235,7 @@ final class ChangeFeedTest {
 
   @Test
   void aCursorFromBeforeAnUpgradeGivesTheSameEventsAfterIt() {
-    CalmCluster old = CalmCluster.beforeUpgrade(2, SETTINGS);
+    CalmCluster old = CalmCluster.ofSecondLevel(2, SETTINGS);
     old.run(0, ALTER + "'FULL'");
     String query =
         "CALL db.cdc.query('%s', [{select: 'e'}, {select: 'expiry'}]) YIELD id RETURN id";

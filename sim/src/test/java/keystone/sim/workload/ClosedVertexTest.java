@@ -78,7 +78,7 @@ final class ClosedVertexTest {
   @CsvSource({"true, true", "true, false", "false, true"})
   void aRepeatIsAnsweredOnlyOnceTheVertexIsGone(boolean newestLevel, boolean crash) {
     if (!newestLevel) {
-      cluster = CalmCluster.beforeUpgrade(16, ROOM);
+      cluster = CalmCluster.ofSecondLevel(16, ROOM);
       load();
     }
     var _ = underWay(keyed(0, "once", 0, DELETE));

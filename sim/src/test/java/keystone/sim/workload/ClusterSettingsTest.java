@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.sim.cluster.Machine;
@@ -33,7 +34,7 @@ final class ClusterSettingsTest {
   void otherFlagsDeleteNothingBeforeAnUpgradeIsFinalizedOrAfter(
       boolean upgrades, @Nullable Duration eraseWithin, @Nullable Duration history) {
     CalmCluster calm =
-        upgrades ? CalmCluster.beforeUpgrade(1, flags(LONG)) : new CalmCluster(1, flags(LONG));
+        upgrades ? CalmCluster.ofSecondLevel(1, flags(LONG)) : new CalmCluster(1, flags(LONG));
     awaitHistory(calm);
     calm.run(0, "CALL keystone.checkpoint('kept')");
     List<Checkpoint> before = calm.history().listed();
@@ -53,14 +54,13 @@ final class ClusterSettingsTest {
 
   @Test
   void anUpgradeTakesTheLongestOfItsNodesFlags() {
-    CalmCluster calm = CalmCluster.beforeUpgrade(1, flags(NO_HISTORY));
-    calm.cluster.machines().forEach(machine -> machine.restartAs(SimCluster.NEW_BUILD));
+    CalmCluster calm = CalmCluster.ofSecondLevel(1, flags(NO_HISTORY));
+    Levels build = new Levels(Level.SECOND.number(), Level.THIRD.number());
+    calm.restartAs(build);
     calm.runUntil(calm.cluster::isFullyReplicated);
     restart(calm, calm.cluster.storage().get(1), LONG);
-    calm.runUntil(() -> {
-      calm.cluster.orderIfIdle(new AdminCommand.Finalize(Level.NEWEST));
-      return calm.history().settings() != null;
-    });
+    calm.finalizeAs(build);
+    calm.runUntil(() -> calm.history().settings() != null);
 
     awaitHistory(calm);
     assertThat(calm.history().settings()).isEqualTo(ClusterSettings.of(LONG));

@@ -178,7 +178,7 @@ final class CombinedUpdateTest {
 
   @Test
   void nothingIsCombinedBeforeAnUpgradeIsFinalized() {
-    cluster = CalmCluster.beforeUpgrade(2);
+    cluster = CalmCluster.ofSecondLevel(2);
     secured = new SecuredCluster(cluster);
     open(0);
 

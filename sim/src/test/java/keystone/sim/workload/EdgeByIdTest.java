@@ -29,7 +29,7 @@ final class EdgeByIdTest {
 
   @Test
   void anUpgradeChangesNoId() {
-    CalmCluster cluster = CalmCluster.beforeUpgrade(4, SecuredCluster.SETTINGS);
+    CalmCluster cluster = CalmCluster.ofSecondLevel(4, SecuredCluster.SETTINGS);
     cluster.run(0, KEY);
     cluster.run(0, "ALTER DATABASE neo4j SET OPTION txLogEnrichment 'FULL'");
     String old = cluster.run(0, CREATE.formatted(1));
@@ -56,7 +56,7 @@ final class EdgeByIdTest {
 
   @Test
   void anOldIdTakesAScanUnlessItsTransactionHasMadeIt() {
-    CalmCluster cluster = CalmCluster.beforeUpgrade(4);
+    CalmCluster cluster = CalmCluster.ofSecondLevel(4);
     cluster.run(0, KEY);
     String id = cluster.run(0, CREATE.formatted(1));
     cluster.finalizeUpgrade();

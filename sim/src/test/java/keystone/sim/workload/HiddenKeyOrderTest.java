@@ -75,7 +75,7 @@ final class HiddenKeyOrderTest {
   /** Or two shards could give one vertex's events out of order. */
   @Test
   void aShardsCursorIsRefusedAtSuchAVertexFromBeforeTheUpgrade() {
-    SecuredCluster old = new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+    SecuredCluster old = new SecuredCluster(CalmCluster.ofSecondLevel(2, SecuredCluster.SETTINGS));
     load(old);
     old.root(FEED_ON, CUSTOMERS + "SET c.seen = true");
     List<String> ofShard = ranks(old, "ana", 0, 2);

@@ -115,7 +115,7 @@ class KeyReleaseTest {
 
   @Test
   void aKeyFromBeforeTheUpgradeGivesWayOnlyWhenAsked() {
-    cluster = CalmCluster.beforeUpgrade(4);
+    cluster = CalmCluster.ofSecondLevel(4);
     load("UNIQUE");
     assertThat(outcome(RELEASE)).startsWith("CONSTRAINT_DROP_FAILED").contains("finalize");
     cluster.finalizeUpgrade();
@@ -189,7 +189,7 @@ class KeyReleaseTest {
   /** So neo4j-migrations, which drops them in this order, fails before it has dropped any. */
   @Test
   void beforeTheUpgradeAMigrationMeetsAKeyWithVerticesFirst() {
-    cluster = CalmCluster.beforeUpgrade(4);
+    cluster = CalmCluster.ofSecondLevel(4);
     run("CREATE CONSTRAINT empty FOR (q:Q) REQUIRE q.ref IS UNIQUE");
     load("UNIQUE");
     run("CREATE (:__Neo4jMigrationsLock)");

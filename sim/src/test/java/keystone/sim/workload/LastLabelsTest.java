@@ -176,7 +176,7 @@ final class LastLabelsTest {
 
   @Test
   void butNotOneOfTheSecond() {
-    SecuredCluster old = new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+    SecuredCluster old = new SecuredCluster(CalmCluster.ofSecondLevel(2, SecuredCluster.SETTINGS));
     old.root(
         "CREATE (:File {n: 1}), (:File {n: 2})",
         "CALL keystone.checkpoint('old')",
@@ -191,7 +191,7 @@ final class LastLabelsTest {
 
   @Test
   void aKeyMayHaveEndedBothBeforeAndAfterAnUpgrade() {
-    SecuredCluster old = new SecuredCluster(CalmCluster.beforeUpgrade(2, SecuredCluster.SETTINGS));
+    SecuredCluster old = new SecuredCluster(CalmCluster.ofSecondLevel(2, SecuredCluster.SETTINGS));
     String create = "UNWIND range(1, 3) AS n CREATE (:File {n: n})";
     old.root(
         "CREATE CONSTRAINT FOR (f:File) REQUIRE f.n IS KEY",

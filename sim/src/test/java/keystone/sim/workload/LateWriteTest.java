@@ -93,7 +93,7 @@ final class LateWriteTest {
 
   @Test
   void aCutoffFromBeforeTheUpgradeRefusesOnlyAnotherUnitUntilItIsRaised() {
-    CalmCluster old = CalmCluster.beforeUpgrade(4);
+    CalmCluster old = CalmCluster.ofSecondLevel(4);
     String expire = "CALL keystone.expireBefore('T', 'ts', timestamp() - 3600000)";
     old.run(0, expire);
     assertThatThrownBy(() -> old.run(1, ADD.formatted("timestamp() / 1000")))

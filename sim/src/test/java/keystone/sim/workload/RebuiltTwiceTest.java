@@ -14,11 +14,12 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import keystone.blob.Priority;
+import keystone.directory.client.AdminClient;
 import keystone.model.VertexId;
 import keystone.model.change.UsedKeys;
 import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.sim.cluster.Machine;
-import keystone.sim.cluster.SimCluster;
 import keystone.store.history.Replay;
 import keystone.wire.Message;
 import keystone.wire.directory.AdminCommand;
@@ -97,7 +98,8 @@ final class RebuiltTwiceTest extends RebuildFixture {
   @Test
   @Tag("second-level")
   void evenIfItWasSentBeforeTheUpgradeEnded() {
-    cluster.machines().forEach(machine -> machine.restartAs(SimCluster.NEW_BUILD));
+    Levels build = new Levels(Level.SECOND.number(), Level.THIRD.number());
+    cluster.machines().forEach(machine -> machine.restartAs(build));
     simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 4, LIMIT);
     proxies.subList(0, 2).clear();
     simulation.runFor(Duration.ofSeconds(30));
@@ -108,7 +110,9 @@ final class RebuiltTwiceTest extends RebuildFixture {
     // Epochs begin a second apart, and the rise takes a second.
     writeAndAwaitEpoch();
     simulation.runFor(Duration.ofMillis(900));
-    cluster.order(new AdminCommand.Finalize(Level.NEWEST));
+    var _ =
+        new AdminClient(operator, operator, cluster.directoryAddresses())
+            .call(new AdminCommand.Finalize(build.newest()), LIMIT);
     simulation.runFor(Duration.ofMillis(950));
     String proxy = proxies.getFirst().process().name();
     List<Message> delayed = new ArrayList<>();
@@ -122,7 +126,7 @@ final class RebuiltTwiceTest extends RebuildFixture {
             key,
             "MATCH (a:A {id: %d}) SET a.u = -1 WITH a CALL keystone.setTimeProperty('T', 'ts')"
                 .formatted(id));
-    simulation.runUntil(() -> observer.image().level() == Level.NEWEST, LIMIT);
+    simulation.runUntil(() -> observer.image().level() == build.newest(), LIMIT);
     long raised = observer.image().version();
     writeAndAwaitEpoch();
     simulation.runFor(Duration.ofMillis(30));

@@ -227,7 +227,7 @@ final class SerializableTest {
 
   @Test
   void itIsRefusedUntilAnUpgradeIsFinalized() {
-    cluster = CalmCluster.beforeUpgrade(2);
+    cluster = CalmCluster.ofSecondLevel(2);
     secured = new SecuredCluster(cluster);
     openCard();
     assertThat(outcome(SERIALIZABLE, PAY)).contains("admin finalize");

@@ -30,7 +30,7 @@ final class ShorterRetentionTest {
   private final CalmCluster cluster;
 
   ShorterRetentionTest(boolean beforeUpgrade) {
-    cluster = beforeUpgrade ? CalmCluster.beforeUpgrade(4) : new CalmCluster(4);
+    cluster = beforeUpgrade ? CalmCluster.ofSecondLevel(4) : new CalmCluster(4);
   }
 
   @BeforeEach

@@ -42,7 +42,7 @@ final class StageTimesTest {
 
   @Test
   void beforeTheThirdLevelANodesTimeCountsAsTheTrip() {
-    cluster = CalmCluster.beforeUpgrade(1);
+    cluster = CalmCluster.ofSecondLevel(1);
     copiesFromPrimary().forEach(node -> node.setSyncNanos(MILLISECONDS.toNanos(20)));
 
     Map<String, Double> millis = millisOf(WRITE);
