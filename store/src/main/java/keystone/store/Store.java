@@ -57,6 +57,7 @@ import keystone.store.tier.StoredObject;
 import keystone.store.tier.Tier;
 import keystone.store.tier.TierStatus;
 import keystone.store.tier.Tiers;
+import keystone.store.tier.WorkingMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ public final class Store {
   private final Loop worker;
   private final Shapes shapes = new Shapes();
   private final ValueCache values;
+  private final WorkingMemory working;
   private final Tiers tiers;
   private final Partition.Tools tools;
   private final LongAdder readCount = new LongAdder();
@@ -87,15 +89,16 @@ public final class Store {
     this.settings = settings;
     this.worker = worker;
     values = new ValueCache(settings.memoryBytes());
+    working = WorkingMemory.of(settings.workingBytes());
     tiers =
         new Tiers(
             blobs,
             shapes,
             Math.max(0, settings.memoryBytes() - values.memoryBytes()),
-            settings.workingBytes(),
+            working,
             worker);
     pace = new JobPace(worker, readCount::sum);
-    memory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
+    memory = new JobMemory(settings.memoryBytes(), working);
     reserve =
         new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
     indexRoom =
@@ -117,6 +120,11 @@ public final class Store {
         new PartitionValues(tiers.footers(), shapes),
         settings.memoryBytes() / 4,
         tiers::addTenant);
+  }
+
+  /** Any thread may call. */
+  public WorkingMemory workingMemory() {
+    return working;
   }
 
   /** A reader for one thread. Any thread may call. */

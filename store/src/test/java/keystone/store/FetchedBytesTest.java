@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import keystone.model.VertexId;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
+import keystone.runtime.MemoryLedger;
 import keystone.store.read.PartitionReader;
 import keystone.store.read.ReadTask;
 import keystone.store.testing.ColdGraph;
@@ -46,6 +47,23 @@ final class FetchedBytesTest {
     assertThat(refusalsOf(fetched())).containsExactly(ReadReply.Reason.OVERLOADED);
     assertThat(refusalsOf(first)).isEmpty();
     assertThat(refusalsOf(fetched())).isEmpty();
+  }
+
+  @Test
+  void aLargePageWaitsForTheMemoryThatAJobHolds() {
+    MemoryLedger.Claim job = test.store.workingMemory().background().claim(4L * ROW_BYTES);
+    ReadTask task = fetched();
+    assertThat(task.loaded()).isNotDone();
+
+    job.close();
+
+    assertThat(task.loaded()).isDone();
+    assertThat(reader.read(task)).isNull();
+    MemoryLedger.Claim flush = test.store.workingMemory().flushes().claim(4L * ROW_BYTES);
+    test.settle();
+    assertThat(flush.isWaiting()).isTrue();
+    assertThat(refusalsOf(task)).isEmpty();
+    assertThat(flush.isWaiting()).isFalse();
   }
 
   @Test

@@ -2,6 +2,7 @@ package keystone.node.history;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
@@ -32,10 +33,16 @@ final class EndReads {
           Map<VertexId, PropertyMap> found = new LinkedHashMap<>();
           try {
             LocalReads reads = new LocalReads(node.store().newReader(), request.decisions());
-            request.shares().stream()
-                .filter(share -> serves(request, share))
-                .forEach(share -> reads.start(fetch(request, share, found)));
-            reads.finish();
+            List<LocalReads.Request> fetches =
+                request.shares().stream()
+                    .filter(share -> serves(request, share))
+                    .map(share -> fetch(request, share, found))
+                    .toList();
+            reads.run(
+                node.store(),
+                fetches.stream().map(LocalReads.Request::data).toList(),
+                0,
+                () -> fetches.forEach(reads::start));
           } finally {
             from.send(new ReadEnds.Reply(request.id(), false, found));
           }

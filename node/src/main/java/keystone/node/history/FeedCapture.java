@@ -21,6 +21,9 @@ import keystone.wire.history.FeedRecord;
  * to them, so it uploads the records that it has no room for. It blocks a fiber of the node's loop.
  */
 final class FeedCapture {
+  /** Decoded changes take up to this many times their bytes. */
+  private static final int UNPACKING = 8;
+
   private final NodeParts node;
   private final HistoryUploads uploads;
   private final HistoryLayout layout;
@@ -33,7 +36,7 @@ final class FeedCapture {
 
   /** One chunk's records so far. */
   private final class Output {
-    final int partition;
+    final Partition data;
     final long after;
     final ChangesReply.Chunk chunk;
     final List<ChangeFileRef> files;
@@ -41,7 +44,7 @@ final class FeedCapture {
     ByteWriter held = new ByteWriter();
 
     Output(Partition data, long after, ChangesReply.Chunk chunk) {
-      this.partition = data.id();
+      this.data = data;
       this.after = after;
       this.chunk = chunk;
       files = new ArrayList<>(chunk.spills());
@@ -49,17 +52,24 @@ final class FeedCapture {
     }
 
     void add(FeedRecord record) {
+      if (record.body().length > fileBytes()) {
+        // Holding it would take three more copies.
+        ChangeFile file = new ChangeFile();
+        file.add(data.id(), record);
+        upload(file);
+        return;
+      }
       heldBytes -= held.size();
       record.write(held);
       heldBytes += held.size();
-      if (heldBytes > (long) Spills.TRANSFERS_A_FILE * node.settings().transferBytes()) {
-        Collections.max(outputs, Comparator.comparingInt(output -> output.held.size())).upload();
+      if (heldBytes > fileBytes()) {
+        Collections.max(outputs, Comparator.comparingInt(output -> output.held.size()))
+            .upload(new ChangeFile());
       }
     }
 
-    void upload() {
-      ChangeFile file = new ChangeFile();
-      file.addFeedRecords(partition, held.toArray());
+    void upload(ChangeFile file) {
+      file.addFeedRecords(data.id(), held.toArray());
       heldBytes -= held.size();
       held = new ByteWriter();
       files.add(uploads.put(layout, file, after, chunk.through()));
@@ -90,9 +100,7 @@ final class FeedCapture {
 
   /** Takes a copy's changes after a version. */
   void add(Partition data, long after, ChangesReply.Chunk chunk) {
-    Output output = new Output(data, after, chunk);
-    outputs.add(output);
-    output.capture.start(chunk.commits());
+    outputs.add(new Output(data, after, chunk));
   }
 
   /**
@@ -100,8 +108,18 @@ final class FeedCapture {
    * began.
    */
   List<ChangesReply.Chunk> finish() {
-    reads.finish();
+    List<Output> busy = outputs.stream().filter(each -> each.chunk.commits().length > 0).toList();
+    long commitBytes = busy.stream().mapToLong(each -> each.chunk.commits().length).sum();
+    reads.run(
+        node.store(),
+        busy.stream().map(each -> each.data).toList(),
+        UNPACKING * commitBytes + 3 * fileBytes(),
+        () -> busy.forEach(each -> each.capture.start(each.chunk.commits())));
     return outputs.stream().map(Output::result).toList();
+  }
+
+  private long fileBytes() {
+    return (long) Spills.TRANSFERS_A_FILE * node.settings().transferBytes();
   }
 
   /** The names of the objects that it has made. */

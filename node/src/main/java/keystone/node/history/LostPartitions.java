@@ -92,20 +92,25 @@ final class LostPartitions {
 
   void read(Collection<VertexId> vertices, ReadSpec spec, GroupUse use) {
     LocalReads reads = new LocalReads(store.newReader(), Map.of());
-    vertices.stream()
-        .collect(groupingBy(this::partitionOf))
-        .forEach((partition, own) ->
-            reads.start(
-                new LocalReads.Request(
-                    requireNonNull(lost.get(partition)),
-                    version,
-                    spec,
-                    VertexColumn.of(own.toArray(VertexId[]::new)),
-                    rows ->
-                        IntStream.range(0, rows.groupCount())
-                            .forEach(group -> use.accept(own.get(rows.input(group)), rows, group)),
-                    () -> {})));
-    reads.finish();
+    reads.run(
+        store,
+        lost.values(),
+        0,
+        () ->
+            vertices.stream()
+                .collect(groupingBy(this::partitionOf))
+                .forEach((partition, own) ->
+                    reads.start(
+                        new LocalReads.Request(
+                            requireNonNull(lost.get(partition)),
+                            version,
+                            spec,
+                            VertexColumn.of(own.toArray(VertexId[]::new)),
+                            rows ->
+                                IntStream.range(0, rows.groupCount())
+                                    .forEach(group ->
+                                        use.accept(own.get(rows.input(group)), rows, group)),
+                            () -> {}))));
   }
 
   /** Moves every partition to the next version, with its share of these. */

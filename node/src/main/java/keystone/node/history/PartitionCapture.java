@@ -259,7 +259,6 @@ final class PartitionCapture {
           rowOf,
           (position, row) ->
               use.accept(first + position, RowChanges.apply(earlier.get(position), row)));
-      reads.runSequels();
     }
   }
 

@@ -29,6 +29,8 @@ public final class Spills {
   /** A spill's objects are this many times as large as a message. */
   static final int TRANSFERS_A_FILE = 4;
 
+  private static final int COPIES_OF_A_CHUNK = 4;
+
   private final NodeParts node;
   private final NodeAgent agent;
   private final HistoryUploads uploads;
@@ -105,15 +107,27 @@ public final class Spills {
         chunk = withFeedRecords(layout, copy, from, chunk);
         spills.addAll(chunk.spills());
       }
-      ChangeFile file = new ChangeFile();
-      file.add(copy.data().id(), chunk);
-      long reached = chunk.through();
-      if (!file.isEmpty()) {
-        spills.add(uploads.put(layout, file, from, reached));
-      }
-      from = reached;
+      spills.addAll(upload(layout, copy.data().id(), from, chunk));
+      from = chunk.through();
     }
     return spills;
+  }
+
+  private List<ChangeFileRef> upload(
+      HistoryLayout layout, int partition, long after, ChangesReply.Chunk chunk) {
+    long chunkBytes = (long) chunk.commits().length + chunk.feedRecords().length;
+    return node.store()
+        .workingMemory()
+        .history()
+        .holding(
+            COPIES_OF_A_CHUNK * chunkBytes,
+            () -> {
+              ChangeFile file = new ChangeFile();
+              file.add(partition, chunk);
+              return file.isEmpty()
+                  ? List.of()
+                  : List.of(uploads.put(layout, file, after, chunk.through()));
+            });
   }
 
   private ChangesReply.Chunk withFeedRecords(

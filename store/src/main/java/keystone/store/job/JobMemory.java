@@ -9,17 +9,18 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Supplier;
 import keystone.blob.Urgency;
-import keystone.model.value.RowLimit;
 import keystone.runtime.Fiber;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
 import keystone.store.partition.PartitionView;
 import keystone.store.segment.SegmentFooter;
+import keystone.store.tier.WorkingMemory;
 
 /**
- * Bounds what jobs hold at a time. Each claims the most that it can need before it starts, and
- * waits its turn for that. Each kind of job has room of its own, and so have its small jobs, which
- * never wait behind a large one. Call it on a fiber of the store's worker.
+ * Bounds what jobs hold at a time. Each claims the most that it can need from the node's {@link
+ * WorkingMemory} before it starts. First it waits its turn among its own kind, so that no kind
+ * takes everything, and small jobs never wait behind a large one. Call it on a fiber of the store's
+ * worker.
  */
 public final class JobMemory {
   private static final long SMALL_JOB_BYTES = 4 << 20;
@@ -40,9 +41,10 @@ public final class JobMemory {
   private final Map<JobKind, Room> small = new EnumMap<>(JobKind.class);
   private final Map<JobKind, Room> large = new EnumMap<>(JobKind.class);
 
-  /** For all large jobs but flushes, since a small heap cannot hold one of each kind. */
+  /** For all large jobs but flushes. They may run for long, so they leave room for a flush. */
   private final Room background;
 
+  private final WorkingMemory working;
   private int running;
   private final long mostBytes;
 
@@ -53,16 +55,17 @@ public final class JobMemory {
    * Sizes the room.
    *
    * @param budgetBytes the node's budget for data, with which its heap grows
-   * @param mostBytes a job that needs more fails without starting
+   * @param working a job that needs more than all of it fails without starting
    */
-  public JobMemory(long budgetBytes, long mostBytes) {
+  public JobMemory(long budgetBytes, WorkingMemory working) {
     for (JobKind kind : JobKind.values()) {
       small.put(kind, new Room(SMALL_ROOM_BYTES));
       large.put(
           kind, new Room(LEAST_LARGE_ROOM_BYTES + budgetBytes / (kind == JobKind.FLUSH ? 8 : 16)));
     }
-    background = new Room(mostBytes / 3 * 2);
-    this.mostBytes = mostBytes;
+    this.working = working;
+    mostBytes = working.sizeBytes();
+    background = new Room(mostBytes / 2);
     moreIndexBytes = budgetBytes / 32;
   }
 
@@ -121,8 +124,7 @@ public final class JobMemory {
               ref.contents().isKnown() ? ref.largestRowBytes() : largestPage(context, layer));
     }
     long tableBytes = view.memory().end();
-    long rowBytes =
-        Math.max(storedRowBytes, Math.min(RowLimit.BYTES, tableBytes / 2 + storedRowBytes));
+    long rowBytes = view.memory().largestRowBytes(storedRowBytes);
     long fetchedBytes =
         Math.min(RowStream.BYTES_PER_ROUND, (long) rows * context.limits.blockBytes());
     return run(
@@ -171,13 +173,21 @@ public final class JobMemory {
     List<Room> rooms =
         isLarge && context.kind != JobKind.FLUSH ? List.of(own, background) : List.of(own);
     rooms.forEach(room -> room.take(bytes));
+    try {
+      return (context.kind == JobKind.FLUSH ? working.flushes() : working.background())
+          .holding(bytes, () -> counted(context, job));
+    } finally {
+      rooms.forEach(room -> room.giveBack(bytes));
+    }
+  }
+
+  private <T> T counted(JobContext context, Supplier<T> job) {
     running++;
     try {
       context.stopIfUnwanted();
       return job.get();
     } finally {
       running--;
-      rooms.forEach(room -> room.giveBack(bytes));
     }
   }
 

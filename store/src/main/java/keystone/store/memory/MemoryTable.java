@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.Consumer;
 import keystone.model.Direction;
 import keystone.model.VertexHash;
+import keystone.model.value.RowLimit;
 import keystone.runtime.SwapOut;
 import keystone.runtime.SwapSpace;
 import keystone.store.column.Bits;
@@ -60,6 +61,8 @@ public final class MemoryTable {
   /** A flush's upload and manifest count as this many more entries. */
   private static final long FLUSH_OVERHEAD_ENTRIES = 16_384;
 
+  private static final int PATCH_GROUPS = 16;
+
   private final @Nullable SwappedEntries swapped;
 
   /** How many bytes are swapped out, and so what an offset exceeds its place in the arena by. */
@@ -75,6 +78,9 @@ public final class MemoryTable {
   private volatile long rowChanges;
   // Readers race on this, and may lose counts.
   private volatile long walkedEntries;
+  // These two are published by the end. The patches are summed by their vertices' hashes.
+  private int largestEntryBytes;
+  private final int[] patchBytes = new int[PATCH_GROUPS];
   private int chains;
   private int tombstoneCount;
   private volatile boolean hasVertexDeletes;
@@ -99,6 +105,8 @@ public final class MemoryTable {
     rowCount = old.rowCount;
     rowChanges = old.rowChanges;
     walkedEntries = old.walkedEntries;
+    largestEntryBytes = old.largestEntryBytes;
+    System.arraycopy(old.patchBytes, 0, patchBytes, 0, PATCH_GROUPS);
     tombstoneCount = old.tombstoneCount;
     hasVertexDeletes = old.hasVertexDeletes;
     entryCount = old.entryCount;
@@ -209,6 +217,15 @@ public final class MemoryTable {
   /** False if no entry replaces a row of the label, or patches any of the tokens. Any thread. */
   public boolean mayChangeRows(int label, int tokenMask) {
     return (rowChanges & rowMask(label, tokenMask)) != 0;
+  }
+
+  /** No row or edge is larger after any of its changes, if no stored one is larger than this. */
+  public long largestRowBytes(long storedBytes) {
+    long changedBytes =
+        end == FIRST_OFFSET
+            ? 0
+            : Math.max(storedBytes, largestEntryBytes) + Arrays.stream(patchBytes).max().orElse(0);
+    return Math.max(storedBytes, Math.min(RowLimit.BYTES, changedBytes));
   }
 
   /** Where the next entry will go. */
@@ -335,6 +352,11 @@ public final class MemoryTable {
       slots = hashed(full, Math.max(16, full.length * 2));
     }
     int chain = chainOf(entry);
+    if (entry.kind() == Entry.PATCH || entry.kind() == Entry.SHARED_PATCH) {
+      patchBytes[chain & (PATCH_GROUPS - 1)] += size;
+    } else {
+      largestEntryBytes = Math.max(largestEntryBytes, size);
+    }
 
     long[] table = slots;
     int index = indexOf(table, chain);

@@ -76,7 +76,7 @@ public final class ExistenceLookup {
     return fetches.loadIfRoom(
         new Urgency(goesFirst ? Priority.LOOKUP : Priority.QUERY, PartitionReader.LOOKUP_MILLIS, 0),
         0,
-        false);
+        Fetches.Charge.UNTIL_ARRIVAL);
   }
 
   /** Gives up what was last asked for. */

@@ -95,12 +95,12 @@ public final class PartitionReader {
     task.partial = attempt.partial();
     if (fetches.wantedCount() == 0) {
       fetches.releaseRoom();
+      task.fetches = null;
       return attempt.reply(tiers.holdsEverything());
     }
     task.coldReads += fetches.wantedCount();
     task.wantedBytes += fetches.wantedBytes();
-    task.loading =
-        fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes(), task.keepsRoom);
+    task.loading = fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes(), task.charge);
     return null;
   }
 

@@ -140,6 +140,7 @@ final class ReadAttempt {
   }
 
   ReadReply reply(boolean holdsEverything) {
+    task.replyBytes = context.replyBytes;
     return new ReadReply(
         request.requestId(),
         rows,

@@ -19,7 +19,8 @@ public final class ReadTask {
   final Int2LongMap shortcutLookups = new Int2LongArrayMap();
   @Nullable Fetches fetches;
   @Nullable Partial partial;
-  boolean keepsRoom;
+  Fetches.Charge charge = Fetches.Charge.UNTIL_ARRIVAL;
+  long replyBytes;
   int attempts;
   int coldReads;
   long wantedBytes;
@@ -58,7 +59,17 @@ public final class ReadTask {
    * arrives. The caller must then run it until it gives a reply, or else {@link #cancel} it.
    */
   public void keepRoom() {
-    keepsRoom = true;
+    charge = Fetches.Charge.UNTIL_RELEASE;
+  }
+
+  /** Says that the caller has claimed the memory for whatever it fetches. */
+  public void markPrepaid() {
+    charge = Fetches.Charge.PREPAID;
+  }
+
+  /** At least what the rows of its reply take, whether decoded or on the wire. */
+  public long replyBytes() {
+    return replyBytes;
   }
 
   /** What it holds: all that its attempts have asked for, and its partial reply. */

@@ -3,17 +3,13 @@ package keystone.store.tier;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import keystone.runtime.MemoryLedger;
 
 /**
  * Bounds the bytes that a node's unanswered reads have fetched or asked for. Each read is bounded
  * by itself, but thousands of cold scans at once would otherwise fill the heap. Thread-safe.
  */
 final class FetchBudget {
-  private static final long MOST_BYTES = 256 << 20;
-
-  /** A large row is copied from its page to its list, to a value and to a reply, beside jobs. */
-  private static final int COPIES = 8;
-
   /**
    * Something that is in memory once, however many reads need it. A large partition's footers are
    * megabytes, and after a failover every read waits for the same ones.
@@ -24,14 +20,20 @@ final class FetchBudget {
   record Room(long ownBytes, List<Shared> shared) {}
 
   private final long limitBytes;
+  private final MemoryLedger.Share largeRows;
 
   private final AtomicLong reservedBytes = new AtomicLong();
 
   /** How many rooms have each shared thing. Guarded by itself. */
   private final IdentityHashMap<Object, Integer> sharers = new IdentityHashMap<>();
 
-  FetchBudget(long workingBytes) {
-    limitBytes = Math.min(MOST_BYTES, workingBytes / COPIES);
+  FetchBudget(WorkingMemory memory) {
+    limitBytes = memory.fetchedBytes();
+    largeRows = memory.largeRows();
+  }
+
+  MemoryLedger.Claim claimCopies(long bytes) {
+    return largeRows.claim(bytes);
   }
 
   /** Takes room for one round of a read. A read that is alone is never turned away. */

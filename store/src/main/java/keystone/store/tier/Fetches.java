@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.Urgency;
 import keystone.model.io.ByteReader;
+import keystone.runtime.MemoryLedger;
 import keystone.store.page.Footer;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
@@ -32,12 +33,32 @@ public final class Fetches {
   /** A read that finds this many of its lists in the cache for each that it lacks is a warm one. */
   private static final int WARM_HITS_A_MISS = 4;
 
+  /** The copies of a smaller page are too few and too brief to count. */
+  private static final int LARGE_PAGE_BYTES = 1 << 20;
+
+  /** A list is copied on its way out of its page, and a row on its way into a reply. */
+  private static final int COPIES_OF_A_PAGE = 3;
+
+  private static final int COPIES_OF_A_ROW = 4;
+
+  /** For how long what is fetched counts against the node's memory. */
+  public enum Charge {
+    /** For a reader that uses it at once, or never. */
+    UNTIL_ARRIVAL,
+    /** Until {@link #releaseRoom}. */
+    UNTIL_RELEASE,
+    /** The reader holds a claim that covers it, and so must not wait for another. */
+    PREPAID
+  }
+
   private final Tiers tiers;
   private final List<Piece> wanted = new ArrayList<>();
   private @Nullable Round lastRound;
   private long wantedBytes;
   private long heldBytes;
   private FetchBudget.@Nullable Room keptRoom;
+  private MemoryLedger.@Nullable Claim copies;
+  private long heldLargeBytes;
   private int youngPages;
   private int cachedLists;
   private boolean isRefused;
@@ -185,27 +206,70 @@ public final class Fetches {
   }
 
   /**
-   * As {@link #load}, unless the node's reads hold too much already: then every want fails.
+   * As {@link #load}, unless the node's reads hold too much already: then every want fails. Large
+   * pages may have to wait for room. The future then tells when to want them again.
    *
    * @param replyBytes what else the read holds while it waits
-   * @param keepsRoom whether the room stays taken after the round, until {@link #releaseRoom}
    */
-  public CompletableFuture<Void> loadIfRoom(Urgency urgency, long replyBytes, boolean keepsRoom) {
-    releaseRoom();
+  public CompletableFuture<Void> loadIfRoom(Urgency urgency, long replyBytes, Charge charge) {
+    if (charge == Charge.PREPAID) {
+      heldBytes += wantedBytes;
+      return load(urgency);
+    }
+    releaseFetched();
     List<StoredObject> footers = fetchedAndWantedFooters();
     FetchBudget.Room room = roomFor(heldBytes + wantedBytes + replyBytes, footers);
-    if (tiers.fetchBudget().tryReserve(room)) {
-      heldBytes += wantedBytes;
-      fetchedFooters = footers;
-      if (keepsRoom) {
-        keptRoom = room;
-        return load(urgency);
-      }
-      return load(urgency).whenComplete((_, _) -> tiers.fetchBudget().release(room));
+    if (!tiers.fetchBudget().tryReserve(room)) {
+      return refuse();
     }
+    keptRoom = room;
+    long largeBytes = claimCopies();
+    if (copies != null && copies.isWaiting()) {
+      truncateWanted(0);
+      return charge == Charge.UNTIL_RELEASE ? copies.settled() : refuse();
+    }
+    heldBytes += wantedBytes;
+    heldLargeBytes += largeBytes;
+    fetchedFooters = footers;
+    if (charge == Charge.UNTIL_RELEASE) {
+      return load(urgency);
+    }
+    MemoryLedger.Claim claim = copies;
+    keptRoom = null;
+    copies = null;
+    return load(urgency)
+        .whenComplete((_, _) -> {
+          tiers.fetchBudget().release(room);
+          if (claim != null) {
+            claim.close();
+          }
+        });
+  }
+
+  private CompletableFuture<Void> refuse() {
+    releaseRoom();
     isRefused = true;
     truncateWanted(0);
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the size of the large pages that are wanted. */
+  private long claimCopies() {
+    long sum = 0;
+    long largest = 0;
+    for (int at = 0; wantedBytes >= LARGE_PAGE_BYTES && at < wanted.size(); at++) {
+      Piece piece = wanted.get(at);
+      if (piece.sizeBytes >= LARGE_PAGE_BYTES && piece.offset != Piece.FOOTER) {
+        sum += piece.sizeBytes;
+        largest = Math.max(largest, piece.sizeBytes);
+      }
+    }
+    long bytes = COPIES_OF_A_PAGE * sum + COPIES_OF_A_ROW * Math.max(largest, heldLargeBytes);
+    if (bytes > (copies == null ? 0 : copies.bytes())) {
+      releaseCopies();
+      copies = tiers.fetchBudget().claimCopies(bytes);
+    }
+    return sum;
   }
 
   /** Whether {@link #loadIfRoom} would now take a round of that size, even beside other reads. */
@@ -216,6 +280,18 @@ public final class Fetches {
   }
 
   public void releaseRoom() {
+    releaseFetched();
+    releaseCopies();
+  }
+
+  private void releaseCopies() {
+    if (copies != null) {
+      copies.close();
+      copies = null;
+    }
+  }
+
+  private void releaseFetched() {
     if (keptRoom != null) {
       tiers.fetchBudget().release(keptRoom);
       keptRoom = null;

@@ -70,7 +70,9 @@ public final class ChangeFile {
 
   public void add(int partition, ChangesReply.Chunk chunk) {
     if (chunk.commits().length > 0) {
-      writeSection(false, partition, chunk.commits(), commits);
+      int start = beginSection(false, partition, commits);
+      commits.writeBytes(chunk.commits());
+      endSection(start, commits);
       partitions.set(partition);
     }
     addFeedRecords(partition, chunk.feedRecords());
@@ -79,9 +81,14 @@ public final class ChangeFile {
   /** Takes them encoded, from the partition that made them. */
   public void addFeedRecords(int partition, byte[] encoded) {
     for (ByteReader in = new ByteReader(encoded); in.remaining() > 0; ) {
-      add(FeedRecord.read(in));
-      partitions.set(partition);
+      add(partition, FeedRecord.read(in));
     }
+  }
+
+  /** Takes a record from the partition that made it. */
+  public void add(int partition, FeedRecord record) {
+    add(record);
+    partitions.set(partition);
   }
 
   public void add(FeedRecord record) {
@@ -108,7 +115,8 @@ public final class ChangeFile {
   }
 
   public ByteBuffer encode() {
-    ByteWriter out = new ByteWriter();
+    // What a record is reckoned to hold covers its head and its entry in the index.
+    ByteWriter out = new ByteWriter(heldBytes() + Extent.MAX_HEAD_BYTES);
     out.writeByte(FORMAT);
     if (!records.isEmpty()) {
       writeRecords(out);
@@ -126,7 +134,7 @@ public final class ChangeFile {
   private void writeRecords(ByteWriter out) {
     records.sort(Comparator.comparing(FeedRecord::key));
     ByteWriter index = new ByteWriter();
-    ByteWriter blocks = new ByteWriter();
+    List<List<FeedRecord>> blocks = new ArrayList<>();
     for (int from = 0, to = 0; from < records.size(); from = to) {
       int heldBytes = 0;
       while (to < records.size()
@@ -134,26 +142,39 @@ public final class ChangeFile {
               || records.get(to).key().equals(records.get(to - 1).key()))) {
         heldBytes += records.get(to++).heldBytes();
       }
-      int offset = blocks.size();
-      writeSection(records.subList(from, to), blocks);
-      FeedBlock.writeEntry(records.get(from).key(), blocks.size() - offset, heldBytes, index);
+      blocks.add(records.subList(from, to));
+      FeedBlock.writeEntry(
+          records.get(from).key(), sectionBytes(blocks.getLast()), heldBytes, index);
     }
     writeSection(List.of(new FeedRecord(FeedBlock.INDEX, 0, index.toArray())), out);
-    out.writeRaw(blocks.array(), 0, blocks.size());
+    blocks.forEach(block -> writeSection(block, out));
+  }
+
+  private static int sectionBytes(List<FeedRecord> records) {
+    int contentBytes = contentBytes(records);
+    return Integer.BYTES + 2 + ByteWriter.varIntBytes(contentBytes) + contentBytes;
+  }
+
+  private static int contentBytes(List<FeedRecord> records) {
+    return records.stream().mapToInt(FeedRecord::encodedBytes).sum();
   }
 
   private static void writeSection(List<FeedRecord> records, ByteWriter out) {
-    ByteWriter contents = new ByteWriter();
-    records.forEach(record -> record.write(contents));
-    writeSection(true, 0, contents.toArray(), out);
+    int start = beginSection(true, 0, out);
+    out.writeVarInt(contentBytes(records));
+    records.forEach(record -> record.write(out));
+    endSection(start, out);
   }
 
-  private static void writeSection(boolean isFeed, int partition, byte[] contents, ByteWriter out) {
+  private static int beginSection(boolean isFeed, int partition, ByteWriter out) {
     out.writeInt(0);
     int start = out.size();
     out.writeBoolean(isFeed);
     out.writeVarInt(partition);
-    out.writeBytes(contents);
+    return start;
+  }
+
+  private static void endSection(int start, ByteWriter out) {
     out.setInt(start - Integer.BYTES, checksum(out.array(), start, out.size()));
   }
 

@@ -140,6 +140,15 @@ public record FeedRecord(FeedKey key, int partition, byte[] body) {
     return OVERHEAD_BYTES + body.length;
   }
 
+  /** What {@link #write} takes. */
+  int encodedBytes() {
+    ByteWriter head = new ByteWriter(64);
+    key.write(head);
+    head.writeVarInt(partition);
+    head.writeVarInt(body.length);
+    return head.size() + body.length;
+  }
+
   static FeedRecord read(ByteReader in) {
     return new FeedRecord(FeedKey.read(in), in.readVarInt(), in.readBytes());
   }
