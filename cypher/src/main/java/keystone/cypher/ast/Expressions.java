@@ -27,6 +27,7 @@ import keystone.cypher.ast.Expression.Unary;
 import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.ast.Expression.When;
 import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.function.Traits;
 import org.jspecify.annotations.Nullable;
 
 /** Walks and rewrites expressions. None of these methods looks inside a subquery. */
@@ -93,10 +94,7 @@ public final class Expressions {
       case MapProjection projection -> projection.allProperties();
       case FunctionCall(var function, var arguments) when function == ScalarFunction.POINT ->
           !(arguments.getFirst() instanceof Expression.MapLiteral);
-      case FunctionCall(var function, _) ->
-          function.readsElements()
-              || function == ScalarFunction.KEYS
-              || function == ScalarFunction.PROPERTIES;
+      case FunctionCall(var function, _) -> function.traits().has(Traits.READS_PROPERTIES);
       default -> false;
     };
   }

@@ -2,6 +2,7 @@ package keystone.cypher.ast;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import keystone.cypher.function.Traits;
 import keystone.cypher.type.StaticType;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ public record Procedure(String name, List<Field> parameters, List<Field> results
   public enum Access {
     /** Reads the graph, its schema or its transactions. */
     READ,
+    /** Reads only its arguments, and is called in order to fail. */
+    GUARD,
+    /** Reads the graph, and changes the graphs that its proxy has projected. */
+    PROJECT,
     /** Reads what Neo4j keeps in its system database, which clients are told. */
     READ_SYSTEM,
     /** Changes vertices and edges, in any way. */
@@ -71,7 +76,16 @@ public record Procedure(String name, List<Field> parameters, List<Field> results
 
   /** Whether it changes the graph, the schema, a user or a team, or ends a transaction. */
   public boolean administers() {
-    return access != Access.READ && access != Access.READ_SYSTEM;
+    return traits().has(Traits.WRITES);
+  }
+
+  public Traits traits() {
+    return switch (access) {
+      case READ, READ_SYSTEM -> Traits.READS_GRAPH;
+      case GUARD -> Traits.GUARDS;
+      case PROJECT -> Traits.READS_GRAPH.and(Traits.ACTS);
+      case WRITE, BATCHES, SCHEMA, WRITE_SYSTEM, TERMINATE -> Traits.READS_GRAPH.and(Traits.WRITES);
+    };
   }
 
   /** Whether it can be called with this many arguments. */

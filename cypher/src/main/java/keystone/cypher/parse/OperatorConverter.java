@@ -146,7 +146,8 @@ final class OperatorConverter {
             e ->
                 ++nodes[0] > MAX_COPIED_NODES
                     || e instanceof Subquery
-                    || (e instanceof FunctionCall call && !call.function().deterministic()));
+                    || (e instanceof FunctionCall call
+                        && call.function().traits().isUnrepeatable()));
     if (!costly) {
       return use.apply(value);
     }

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * subquery serve a whole batch of outer rows.
  */
 public final class Batch {
-  /** The size at which a step passes a batch on. A hop costs one round of messages a batch. */
-  public static final int ROWS = 8192;
+  /**
+   * The size at which a step passes a batch on. A hop costs one round of messages a batch. Another
+   * size gains no speed: tests set one, to show that no answer depends on it.
+   */
+  public static final int ROWS = Integer.getInteger("keystone.batchRows", 8192);
 
   private final int size;
   private final @Nullable Column[] columns;

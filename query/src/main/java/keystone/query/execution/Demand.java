@@ -172,10 +172,18 @@ public final class Demand {
   /** For a step that reads all its input before it gives any output. */
   public void consumeAll(Duplicates tolerated) {
     tolerate(tolerated);
+    forgetOrderedLimits();
     firstRows = null;
+    stopsEarly = false;
+  }
+
+  /** For a step that must also have the rows which a later sort or aggregate would pass over. */
+  void forgetOrderedLimits() {
+    if (firstRows != null && firstRows.orderSlot() != FirstRows.ANY_ORDER) {
+      firstRows = null;
+    }
     sortedRows = null;
     sort = null;
-    stopsEarly = false;
   }
 
   /** Whether later steps could tell in which order the rows of one origin arrive. */

@@ -23,6 +23,7 @@ public final class Pipeline {
   private final List<Step> steps = new ArrayList<>();
   private final @Nullable Pipeline outer;
   private final Predicate<Optimisation> allowed;
+  private final Duties duties = new Duties();
   private final BitSet ownSlots = new BitSet();
 
   // For steps whose results could leave the order of their rows, the slot of those rows' ranks.
@@ -40,11 +41,13 @@ public final class Pipeline {
    *
    * @param width how many columns of its input it and later steps read
    */
-  private record Prepared(Step step, @Nullable InOrder inOrder, int width) {
+  private record Prepared(Step step, Duties.Duty duty, @Nullable InOrder inOrder, int width) {
     Sink open(Execution execution, Batch argument, Sink next) {
-      return inOrder == null
-          ? step.open(execution, argument, next)
-          : inOrder.open(execution, argument, next);
+      Sink output = duty.output(next);
+      return duty.input(
+          inOrder == null
+              ? step.open(execution, argument, output)
+              : inOrder.open(execution, argument, output));
     }
   }
 
@@ -97,6 +100,10 @@ public final class Pipeline {
     rankSlots.put(step, rankSlot);
   }
 
+  public Duties duties() {
+    return duties;
+  }
+
   public List<Step> steps() {
     return steps;
   }
@@ -131,6 +138,8 @@ public final class Pipeline {
     List<Prepared> working = new ArrayList<>();
     for (int count = steps.size(); count > 0; count--) {
       Step step = steps.get(count - 1);
+      Duties.Duty duty = duties.of(step);
+      duty.impose(step, demand);
       pagedAfter.set(count, demand.isPaged());
       stableAfter.set(count, demand.isStable());
       stopsEarlyAfter.set(count, demand.stopsEarly());
@@ -150,7 +159,7 @@ public final class Pipeline {
         step.require(demand);
       }
       if (!step.isIdle()) {
-        working.add(new Prepared(step, inOrder, demand.liveSlots().length));
+        working.add(new Prepared(step, duty, inOrder, demand.liveSlots().length));
       }
     }
     prepared = working.toArray(Prepared[]::new);

@@ -2,16 +2,18 @@ package keystone.query.expression;
 
 import java.util.BitSet;
 import keystone.cypher.ast.Expression;
+import keystone.cypher.function.Traits;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
+import keystone.query.batch.ColumnBuilder;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Pipeline;
 
 /**
- * EXISTS, COUNT or COLLECT of a subquery, which is run once for the whole batch.
+ * EXISTS, COUNT or COLLECT of a subquery, which is run once for the whole batch unless it acts.
  *
  * @param collected what COLLECT takes from each of the subquery's rows
  */
@@ -19,6 +21,13 @@ public record SubqueryValue(Expression.SubqueryKind kind, Pipeline pipeline, Eva
     implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
+    if (batch.size() > 1 && pipeline.duties().traits().has(Traits.ACTS)) {
+      ColumnBuilder values = new ColumnBuilder(batch.size());
+      for (int row = 0; row < batch.size(); row++) {
+        values.add(evaluate(batch.row(row), execution).value(0));
+      }
+      return values.build();
+    }
     return switch (kind) {
       case EXISTS -> exists(batch, execution);
       case COUNT -> count(batch, execution);

@@ -53,6 +53,7 @@ final class AggregationPlanner {
     builder.add(
         new AggregateStep(
             keys, keySlots.toIntArray(), rankSlot, aggregations, Text.of(expressions)));
+    builder.pipeline.duties().endRowsOfWrite();
     builder.forgetReads();
     builder.prefetch(rewritten, after);
     Map<String, Binding> items = new HashMap<>();

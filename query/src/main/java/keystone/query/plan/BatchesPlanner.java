@@ -74,7 +74,9 @@ final class BatchesPlanner {
               context,
               variables,
               stage -> {
-                stage.setAfterWrite(Mentions.of(new Query.Single(List.of(call))).writes);
+                if (Mentions.of(call).writes) {
+                  stage.pipeline.duties().noteWrite();
+                }
                 return new QueryPlanner(stage).plan(new Query.Single(rest));
               });
     }

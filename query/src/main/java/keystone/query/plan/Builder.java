@@ -8,6 +8,7 @@ import java.util.Objects;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
+import keystone.cypher.function.Traits;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
@@ -22,7 +23,6 @@ import keystone.query.read.ExpandStep;
 import keystone.query.read.FetchStep;
 import keystone.query.read.ScanStep;
 import keystone.query.read.VertexRead;
-import keystone.query.relational.AggregateStep;
 import keystone.query.relational.ApplyStep;
 import keystone.query.relational.FilterStep;
 import keystone.query.relational.ProjectStep;
@@ -59,16 +59,15 @@ final class Builder {
   private boolean inExpression;
   private boolean trial;
   private @Nullable SortStep pageSort;
-  // Whether the rows come from a write, with no sort, aggregation or LIMIT since.
-  private boolean afterWrite;
-  // Whether something that can fail has been computed from those rows.
-  private boolean fallibleAfterWrite;
+  // Those of the clause that is being planned. Every step that is added for it gets them.
+  private Traits traits;
 
   Builder(PlanContext context, @Nullable Builder outer, Scope scope) {
     this.context = context;
     this.outer = outer;
     this.pipeline = new Pipeline(outer == null ? null : outer.pipeline, context::uses);
     this.scope = scope;
+    this.traits = outer == null ? Traits.TOTAL : outer.traits;
     this.inExpression = outer != null && outer.inExpression;
   }
 
@@ -118,7 +117,7 @@ final class Builder {
   Evaluator compile(Expression expression) {
     confirmFor(expression);
     if (context.writes && Failures.mayFail(expression, scope)) {
-      noteFallible();
+      note(Traits.MAY_FAIL);
     }
     return new ExpressionCompiler(this, scope).compile(expression);
   }
@@ -132,9 +131,6 @@ final class Builder {
   }
 
   void add(Step step) {
-    if (afterWrite && step instanceof StreamingStep streaming) {
-      streaming.failOnAnyRow();
-    }
     if (step instanceof StreamingStep reading && mixesRows(step)) {
       if (rankSlot == UNRANKED) {
         rankSlot = newSlot();
@@ -146,32 +142,27 @@ final class Builder {
       pipeline.add(step);
     }
     placeSubqueries(step);
-    if (step instanceof WritingStep || step instanceof SortStep || step instanceof AggregateStep) {
-      setAfterWrite(step instanceof WritingStep);
+    pipeline.duties().note(step, traits);
+    if (step instanceof WritingStep) {
+      pipeline.duties().noteWrite();
     }
   }
 
-  /** Notes whether the rows from here on are those of a write. */
-  void setAfterWrite(boolean written) {
-    afterWrite = written;
-    fallibleAfterWrite = false;
+  void beginClause(Traits ofItsCalls) {
+    traits = Traits.TOTAL;
+    note(ofItsCalls);
   }
 
-  private void noteFallible() {
-    fallibleAfterWrite = afterWrite;
+  /** What a clause does, so do the clauses that it is part of. */
+  private void note(Traits more) {
+    traits = traits.and(more);
     if (outer != null && !trial) {
-      outer.noteFallible();
+      outer.note(more);
     }
   }
 
-  /**
-   * Notes a LIMIT, and returns whether the steps before it must go on past it. As in Neo4j, every
-   * row of a write can fail the statement.
-   */
-  boolean noteLimit() {
-    boolean exhaustive = fallibleAfterWrite;
-    setAfterWrite(false);
-    return exhaustive;
+  Traits traits() {
+    return traits;
   }
 
   /** Whether it may give some results of a later row before all those of an earlier one. */
@@ -230,9 +221,12 @@ final class Builder {
 
   void projectInto(int slot, Evaluator value, String name) {
     ProjectStep step;
-    if (pipeline.lastStep() instanceof ProjectStep last) {
+    // One step may run its subqueries side by side.
+    if (pipeline.lastStep() instanceof ProjectStep last
+        && !pipeline.duties().traits().and(traits).has(Traits.ACTS)) {
       step = last;
       placeSubqueries(step);
+      pipeline.duties().note(step, traits);
     } else {
       step = new ProjectStep();
       add(step);
@@ -255,9 +249,9 @@ final class Builder {
         context.writes
             && !inExpression
             && (Failures.mayFail(expression, source) || Failures.takesProperty(expression));
-    if (!(value instanceof Slot) && (mayUndoWrites || Mentions.of(expression).guards)) {
+    if (!(value instanceof Slot) && (mayUndoWrites || Mentions.of(expression).traits.mustRun())) {
       // Its failure matters, so it is worked out even if nothing reads it.
-      noteFallible();
+      note(Traits.MAY_FAIL);
       int slot = project(value, name);
       ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);
       return new Binding.Value(value instanceof Constant ? value : new Slot(slot));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * items fail.
  *
  * <p>This is only the form in which it always does so. With a filter or a DISTINCT in between, its
- * estimates decide, and an item that may be a guard is then worked out for every row.
+ * estimates decide, and every item is then worked out for every row. So is a guard in any form.
  *
  * @param keys the order, in terms of the first projection's names
  */
@@ -28,10 +28,12 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     Projection first = with.projection();
     if (with.where() != null
         || !isPlain(first)
+        || Mentions.of(with).traits.mustRun()
         || !first.orderBy().isEmpty()
         || first.skip() != null
         || first.limit() != null
         || !isPlain(next)
+        || Mentions.of(new Clause.Return(next)).traits.mustRun()
         || next.orderBy().isEmpty()
         || !(next.limit() instanceof Expression.Literal(Long limit) && limit > 0)
         || new Mentions().add(next.skip()).unrepeatable) {

@@ -14,9 +14,10 @@ import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
-import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.function.Traits;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.query.procedure.Procedures;
 import keystone.query.write.Batching;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,11 @@ final class Effects {
     return run.size() > 1
         && context.uses(Optimisation.BATCHED_WRITES)
         && !canBatch(context, scope, List.copyOf(run), false);
+  }
+
+  /** Whether it is the same to run each of them for all rows, or all of them for each row. */
+  static boolean areIndependent(PlanContext context, Scope scope, List<Clause> clauses) {
+    return canBatch(context, scope, clauses, true);
   }
 
   private static boolean canBatch(
@@ -197,16 +203,25 @@ final class Effects {
         nested(call.query(), Set.of());
         bound.addAll(call.query().columns());
       }
-      case Clause.CallProcedure call -> {
-        readAll();
-        call.arguments().forEach(this::add);
-        if (call.procedure().access() == Procedure.Access.WRITE) {
-          changed.addAll(read);
-          deletes = true;
-        }
-      }
+      case Clause.CallProcedure call -> call(call);
     }
     return this;
+  }
+
+  private void call(Clause.CallProcedure call) {
+    call.arguments().forEach(add(call.where())::add);
+    if (call.procedure().traits().has(Traits.READS_GRAPH)) {
+      readAll();
+    }
+    if (Procedures.changesOneProperty(call.procedure())) {
+      changed.add(
+          new Part(
+              Kind.PROPERTY,
+              call.arguments().get(1) instanceof Expression.Literal(String name) ? name : null));
+    } else if (call.procedure().access() == Procedure.Access.WRITE) {
+      changed.addAll(read);
+      deletes = true;
+    }
   }
 
   Effects addAssignments(List<Assignment> assignments) {
@@ -251,11 +266,11 @@ final class Effects {
       read.add(new Part(Kind.PROPERTY, key));
     } else if (Expressions.readsUnnamedProperty(expression)) {
       read.add(new Part(Kind.PROPERTY, null));
-    } else if (expression instanceof Expression.HasLabel
+    }
+    if (expression instanceof Expression.HasLabel
         || expression instanceof Expression.HasDynamicLabels
         || (expression instanceof Expression.FunctionCall call
-            && (call.function() == ScalarFunction.LABELS
-                || call.function() == ScalarFunction.CONVERT_TO_JSON))) {
+            && call.function().traits().has(Traits.READS_LABELS))) {
       read.add(new Part(Kind.LABEL, null));
     }
     Expressions.children(expression).forEach(this::add);

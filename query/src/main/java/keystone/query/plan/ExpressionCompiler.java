@@ -37,6 +37,7 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.Functions;
 import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.function.Traits;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.LabelMarks;
@@ -139,7 +140,8 @@ final class ExpressionCompiler {
   private Evaluator pure(List<Expression> arguments, Call.RowFunction function) {
     int subqueriesBefore = builder.subqueryCount();
     List<Evaluator> compiled = compileAll(arguments);
-    boolean sideBySide = builder.subqueryCount() - subqueriesBefore > 1;
+    boolean sideBySide =
+        builder.subqueryCount() - subqueriesBefore > 1 && !builder.traits().has(Traits.ACTS);
     return folded(new Call(compiled, function, true, false, sideBySide), compiled);
   }
 
@@ -306,22 +308,25 @@ final class ExpressionCompiler {
     if (function == ScalarFunction.LABELS) {
       return labels(arguments.getFirst(), apply);
     }
+    if (function == ScalarFunction.POINT && arguments.getFirst() instanceof Expression.MapLiteral) {
+      return pure(arguments, apply);
+    }
     if (function == ScalarFunction.KEYS
         || function == ScalarFunction.PROPERTIES
-        || (function == ScalarFunction.POINT
-            && !(arguments.getFirst() instanceof Expression.MapLiteral))) {
+        || function == ScalarFunction.POINT) {
       return onProperties(
           arguments,
           subject -> function == ScalarFunction.KEYS && subject instanceof VertexId,
           apply);
     }
-    if (function.readsElements()) {
+    if (function.traits().has(Traits.READS_PROPERTIES)) {
       List<Evaluator> compiled = compileAll(arguments);
       return folded(new Call(compiled, apply, true, true, false), compiled);
     }
-    return function.deterministic()
-        ? pure(arguments, apply)
-        : new Call(compileAll(arguments), apply, false, false, false);
+    Traits traits = function.traits();
+    return traits.isUnrepeatable()
+        ? new Call(compileAll(arguments), apply, !traits.has(Traits.VARIES), false, false)
+        : pure(arguments, apply);
   }
 
   /**

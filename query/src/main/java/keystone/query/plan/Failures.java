@@ -4,8 +4,10 @@ import java.util.function.Predicate;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.UnaryOperator;
+import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.function.Traits;
 
-/** Tells which expressions some rows may make fail, so that none is computed before its guard. */
+/** Tells which expressions some rows may make fail, so that none is computed too early. */
 final class Failures {
   private Failures() {}
 
@@ -66,14 +68,10 @@ final class Failures {
                 right instanceof Expression.ListLiteral || right instanceof Expression.Parameter;
             default -> false;
           };
-      case Expression.FunctionCall(var function, var arguments) ->
-          switch (function) {
-            case ID, ELEMENT_ID -> true;
-            case PROPERTIES ->
-                arguments.getFirst() instanceof Expression.Variable(String name)
-                    && scope.find(name) instanceof Binding.Vertex;
-            default -> false;
-          };
+      case Expression.FunctionCall call when call.function() == ScalarFunction.PROPERTIES ->
+          call.arguments().getFirst() instanceof Expression.Variable(String name)
+              && scope.find(name) instanceof Binding.Vertex;
+      case Expression.FunctionCall call -> !call.function().traits().has(Traits.MAY_FAIL);
       default -> false;
     };
   }

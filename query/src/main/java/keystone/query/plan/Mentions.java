@@ -11,7 +11,7 @@ import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
-import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.function.Traits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ final class Mentions {
   /** Whether it declares variables of its own. */
   boolean locals;
 
-  /** Whether it may give different results for the same row. */
+  /** Whether it must be worked out just where it stands, once for each row, as a guard must. */
   boolean unrepeatable;
 
   /** Whether it changes anything, in the graph or by an administrative call. */
@@ -38,13 +38,19 @@ final class Mentions {
 
   boolean deletes;
 
-  /** Whether it calls a function whose purpose is to fail. */
-  boolean guards;
+  /** Those of all the functions and procedures that it calls. */
+  Traits traits = Traits.TOTAL;
 
   final Set<Procedure> procedures = new LinkedHashSet<>();
 
   static Mentions of(Expression expression) {
     return new Mentions().add(expression);
+  }
+
+  static Mentions of(Clause clause) {
+    Mentions mentions = new Mentions();
+    mentions.add(clause);
+    return mentions;
   }
 
   static Mentions of(Query query) {
@@ -60,10 +66,7 @@ final class Mentions {
       }
       case Expression.Variable(String name) -> variables.add(name);
       case Expression.Property property -> properties.add(property.key());
-      case Expression.FunctionCall(var function, _) -> {
-        unrepeatable |= !function.deterministic();
-        guards |= function == ScalarFunction.UTIL_VALIDATE_PREDICATE;
-      }
+      case Expression.FunctionCall(var function, _) -> add(function.traits());
       case Expression.ListComprehension _,
           Expression.Quantified _,
           Expression.Reduce _,
@@ -102,6 +105,12 @@ final class Mentions {
         .add(assignment instanceof Assignment.SetComputed computed ? computed.key() : null);
   }
 
+  private void add(Traits more) {
+    traits = traits.and(more);
+    unrepeatable |= more.isUnrepeatable();
+    writes |= more.has(Traits.WRITES);
+  }
+
   private void addElement(@Nullable String variable, @Nullable Expression map) {
     if (variable != null) {
       variables.add(variable);
@@ -131,7 +140,7 @@ final class Mentions {
       }
       case Clause.CallProcedure call -> {
         procedures.add(call.procedure());
-        writes |= call.procedure().administers();
+        add(call.procedure().traits());
         deletes |= call.procedure().access() == Procedure.Access.WRITE;
         call.arguments().forEach(add(call.where())::add);
       }
@@ -148,5 +157,6 @@ final class Mentions {
   private void add(Projection projection) {
     projection.items().forEach(item -> add(item.expression()));
     projection.orderBy().forEach(key -> add(key.expression()));
+    add(projection.skip()).add(projection.limit());
   }
 }

@@ -35,6 +35,7 @@ final class PageByIdPlanner {
     List<Clause> matches = clauses.subList(0, clauses.size() - 1);
     if (!matches.stream()
             .allMatch(clause -> clause instanceof Clause.Match match && !match.optional())
+        || Mentions.of(clauses.getLast()).traits.mustRun()
         || Mentions.of(new Query.Single(matches)).unrepeatable) {
       return false;
     }

@@ -32,7 +32,8 @@ final class PathConditions {
     return switch (part) {
       case Expression.Variable(String name) -> !sought.contains(name);
       case Expression.Subquery _ -> false;
-      case Expression.FunctionCall(var function, _) when !function.deterministic() -> false;
+      case Expression.FunctionCall(var function, _) when function.traits().isUnrepeatable() ->
+          false;
       case Expression.FunctionCall(var function, var arguments)
           when (function == ScalarFunction.SIZE || function == ScalarFunction.LENGTH)
               && arguments.getFirst() instanceof Expression.Variable(String name)

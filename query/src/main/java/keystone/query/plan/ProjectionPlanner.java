@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
@@ -33,7 +34,8 @@ final class ProjectionPlanner {
   /** Plans both clauses. Takes the WHERE of the second. */
   static void plan(Builder builder, EarlySort clauses, @Nullable Expression where) {
     ProjectionPlanner first = new ProjectionPlanner(builder, clauses.first());
-    first.bindItems(clauses.namesInOrder()::contains);
+    Set<String> needed = clauses.namesInOrder();
+    first.bindItems(item -> needed.contains(item.name()));
     builder.scope = first.withItems(first.before.onlyImports());
     first.sort(clauses.keys());
     builder.add(
@@ -50,7 +52,8 @@ final class ProjectionPlanner {
       // What the order does not need waits until SKIP and LIMIT have dropped their rows.
       Mentions ordering = new Mentions();
       projection.orderBy().forEach(key -> ordering.add(key.expression()));
-      bindItems(name -> projection.distinct() || ordering.variables.contains(name));
+      bindItems(item ->
+          projection.distinct() || ordering.variables.contains(item.name()) || guardsWrite(item));
     }
     if (projection.distinct() && !projection.aggregates()) {
       distinct();
@@ -60,10 +63,12 @@ final class ProjectionPlanner {
     sort(projection.orderBy());
     if (projection.skip() != null || projection.limit() != null) {
       builder.context.hasSlice = true;
-      boolean exhaustive = projection.limit() != null && builder.noteLimit();
+      if (projection.limit() != null) {
+        builder.pipeline.duties().endRowsOfWrite();
+      }
       Evaluator skip = count(projection.skip(), 0);
       Evaluator limit = count(projection.limit(), Long.MAX_VALUE);
-      builder.add(new SliceStep(skip, limit, exhaustive));
+      builder.add(new SliceStep(skip, limit));
       // In a subquery the limit holds for each outer row, so it may drop next to nothing.
       if (projection.limit() != null
           && !projection.orderBy().isEmpty()
@@ -73,15 +78,19 @@ final class ProjectionPlanner {
         builder.postponeReads(rows);
       }
     }
-    bindItems(name -> !items.containsKey(name));
+    bindItems(item -> !items.containsKey(item.name()));
     builder.scope = withItems(builder.scope);
     builder.filter(where);
     builder.scope = withItems(before.onlyImports());
   }
 
-  private void bindItems(Predicate<String> chosen) {
-    List<Projection.Item> now =
-        projection.items().stream().filter(item -> chosen.test(item.name())).toList();
+  private boolean guardsWrite(Projection.Item item) {
+    return builder.pipeline.duties().hasWritten()
+        && Mentions.of(item.expression()).traits.mustRun();
+  }
+
+  private void bindItems(Predicate<Projection.Item> chosen) {
+    List<Projection.Item> now = projection.items().stream().filter(chosen).toList();
     builder.prefetch(now.stream().map(Projection.Item::expression).toList(), before);
     for (Projection.Item item : now) {
       items.put(item.name(), builder.bindingFor(item.expression(), before, item.name()));
@@ -118,6 +127,7 @@ final class ProjectionPlanner {
       keys.add(new SortStep.Key(slot, order.get(i).descending()));
     }
     keys.addAll(builder.takePageKeys());
+    builder.pipeline.duties().endRowsOfWrite();
     builder.add(new SortStep(keys, mayTie(expressions), Text.of(expressions)));
     builder.markOrdered();
   }

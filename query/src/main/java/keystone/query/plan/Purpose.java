@@ -45,7 +45,7 @@ public record Purpose(
   private static boolean isSystemCall(Procedure procedure) {
     return switch (procedure.access()) {
       case READ_SYSTEM, SCHEMA, WRITE_SYSTEM -> true;
-      case READ, WRITE, BATCHES, TERMINATE -> false;
+      case READ, GUARD, PROJECT, WRITE, BATCHES, TERMINATE -> false;
     };
   }
 }

@@ -22,6 +22,7 @@ import keystone.query.procedure.AdministrativeStep;
 import keystone.query.procedure.ProcedureStep;
 import keystone.query.procedure.Procedures;
 import keystone.query.relational.ApplyStep;
+import keystone.query.relational.CheckStep;
 import keystone.query.relational.Correlation;
 import keystone.query.relational.DistinctStep;
 import keystone.query.relational.UnionRankStep;
@@ -55,25 +56,36 @@ final class QueryPlanner {
   }
 
   void plan(List<Clause> clauses) {
-    Deque<Clause> rest = new ArrayDeque<>(joins() ? CreatePlanner.joinAdjacent(clauses) : clauses);
+    Turns turns = new Turns(builder, joins() ? CreatePlanner.joinAdjacent(clauses) : clauses);
+    plan(turns.clauses(), turns, false);
+  }
+
+  /** Takes whether they are run for one row at a time. */
+  private void plan(List<Clause> clauses, Turns turns, boolean inTurn) {
+    Deque<Clause> rest = new ArrayDeque<>(clauses);
+    boolean oneRow = inTurn;
     while (!rest.isEmpty()) {
       noteLabelChanges(rest.element());
       Clause clause = rest.remove();
-      boolean moves =
-          Mentions.of(new Query.Single(List.of(clause))).procedures.stream()
-              .anyMatch(Procedures::movesElements);
+      Mentions mentions = Mentions.of(clause);
+      builder.beginClause(mentions.traits);
+      boolean moves = mentions.procedures.stream().anyMatch(Procedures::movesElements);
       if (moves) {
         builder.letElementsMove();
       }
+      boolean startsTurn = !oneRow && turns.startAt(clause);
       switch (clause) {
+        case Clause _ when startsTurn -> inTurn(turns.take(clause, rest), turns);
         case Clause.Match match when readsLate(match) ->
             new DynamicClausePlanner(builder).plan(match);
         case Clause.Merge merge when readsLate(List.of(merge.pattern())) ->
             new DynamicClausePlanner(builder).plan(merge);
         case Clause.Create create when DynamicClausePlanner.areDynamic(create.patterns()) ->
             new DynamicClausePlanner(builder).plan(create);
-        case Clause.Match match -> match(match, rest);
+        case Clause.Match match -> match(match, rest, turns);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
+        case Clause.With(var items, var where) when items.equals(Turns.EVERYTHING) ->
+            builder.filter(where);
         case Clause.With with -> with(with, rest);
         case Clause.Return last -> new ProjectionPlanner(builder, last.projection()).plan(null);
         case Clause.Create create -> new CreatePlanner(builder).plan(create);
@@ -96,6 +108,7 @@ final class QueryPlanner {
       if (moves) {
         builder.letElementsMove();
       }
+      oneRow &= Turns.addsNoRows(clause);
       if (clause instanceof Clause.Unwind
           || clause instanceof Clause.CallSubquery
           || clause instanceof Clause.CallProcedure) {
@@ -104,9 +117,22 @@ final class QueryPlanner {
     }
   }
 
+  /** Plans clauses that each row must have passed before the next row enters them. */
+  private void inTurn(List<Clause> clauses, Turns turns) {
+    builder.markWritten();
+    List<Evaluator> vertices = Turns.verticesOf(clauses, builder.scope);
+    Builder inner = builder.nested(builder.scope.copy());
+    new QueryPlanner(inner).plan(clauses, turns, true);
+    builder.add(WritingApplyStep.inTurn(inner.pipeline, vertices));
+    builder.adopt(inner, false);
+    builder.scope = inner.scope;
+    builder.markWritten();
+    builder.markOrdered();
+  }
+
   /** Within these clauses, a later row may meet a label that an earlier one has changed. */
   void noteLabelChanges(Clause clause) {
-    if (!Mentions.of(new Query.Single(List.of(clause))).writes) {
+    if (!Mentions.of(clause).writes) {
       return;
     }
     Effects effects = new Effects(builder.context, builder.scope).addAll(List.of(clause));
@@ -171,7 +197,7 @@ final class QueryPlanner {
     }
   }
 
-  private void match(Clause.Match match, Deque<Clause> rest) {
+  private void match(Clause.Match match, Deque<Clause> rest, Turns turns) {
     if (!match.optional()) {
       if (ShortestFirstPlanner.tryPlan(builder, match, rest.peek())) {
         return;
@@ -180,6 +206,7 @@ final class QueryPlanner {
       while (joins()
           && rest.peek() instanceof Clause.Match next
           && !readsLate(next)
+          && !turns.startAt(next)
           && joined.size() < MOST_JOINED_MATCHES
           && MatchPattern.canJoin(joined, next)) {
         joined.add(next);
@@ -195,6 +222,7 @@ final class QueryPlanner {
   }
 
   static void match(Builder target, List<Clause.Match> joined) {
+    EntryGuards.plan(target, joined.getFirst());
     if (SelectorPlanner.suits(joined.getFirst())) {
       SelectorPlanner.plan(target, joined.getFirst());
     } else if (!EdgeIdChoice.tryPlan(target, joined)) {
@@ -286,11 +314,9 @@ final class QueryPlanner {
                 ? new Scope(Map.of(), imports)
                 : new Scope(imports, Map.of()));
     Mentions mentions = Mentions.of(call.query());
-    boolean calls = !mentions.procedures.isEmpty();
-    // A procedure may wait or fail, so it is run even if nothing is returned.
-    boolean writes = mentions.writes || (calls && call.query().columns().isEmpty());
+    boolean writes = mentions.writes;
     Batching batching =
-        writes && !calls && call.query() instanceof Query.Single(var body)
+        writes && mentions.procedures.isEmpty() && call.query() instanceof Query.Single(var body)
             ? Effects.batching(builder.context, inner.scope, body)
             : Batching.NEVER;
     if (writes) {
@@ -313,7 +339,9 @@ final class QueryPlanner {
 
       builder.add(new WritingApplyStep(inner.pipeline, results, batching));
       builder.markWritten();
-    } else if (!columns.isEmpty()) {
+    } else if (columns.isEmpty()) {
+      builder.add(new CheckStep(inner.pipeline));
+    } else {
       builder.add(new ApplyStep(inner.pipeline, call.optional()));
     }
   }

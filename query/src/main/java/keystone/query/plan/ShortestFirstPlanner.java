@@ -41,6 +41,7 @@ final class ShortestFirstPlanner {
         || !builder.context.onlyReads
         || !builder.context.uses(Optimisation.MEETING_SEARCHES)
         || !takesShortest(page, path)
+        || Mentions.of(new Clause.Return(page)).traits.mustRun()
         || !canBeSearched(builder, match, path)) {
       return false;
     }

@@ -33,7 +33,7 @@ final class GdsProcedures {
       Stream.of(
               List.of(
                   Definition.of(
-                      Access.READ,
+                      Access.PROJECT,
                       "gds.graph.project(graphName: STRING, nodeProjection: ANY, relationshipProjection: ANY, configuration?: MAP)"
                           + " (nodeProjection: ANY, relationshipProjection: ANY, graphName: STRING, nodeCount: INTEGER, relationshipCount: INTEGER, projectMillis: INTEGER)",
                       "Copies a part of the graph into this proxy's memory.",
@@ -49,7 +49,7 @@ final class GdsProcedures {
                       "Whether the user has such a projected graph.",
                       call -> Stream.of(List.of(call.name(0), list(call).findAny().isPresent()))),
                   Definition.of(
-                      Access.READ,
+                      Access.PROJECT,
                       "gds.graph.drop(graphName: STRING, failIfMissing?: BOOLEAN)" + GRAPH_COLUMNS,
                       "Frees a projected graph.",
                       GdsProcedures::drop),

@@ -11,7 +11,7 @@ final class GuardProcedures {
   static final List<Definition> ALL =
       List.of(
           Definition.action(
-              Access.READ,
+              Access.GUARD,
               "apoc.util.validate(predicate: BOOLEAN OR NULL, message: STRING OR NULL, params: LIST OR NULL)",
               "Fails with the message unless the predicate is false.",
               call ->

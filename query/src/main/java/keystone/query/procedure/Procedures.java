@@ -53,6 +53,11 @@ public final class Procedures {
     return BY_NAME.values().stream();
   }
 
+  /** Whether all that a call changes is the property that its second argument names. */
+  public static boolean changesOneProperty(Procedure procedure) {
+    return AtomicProcedures.ALL.stream().anyMatch(each -> each.procedure().equals(procedure));
+  }
+
   /** Whether a call may give vertices and edges other ids. */
   public static boolean movesElements(Procedure procedure) {
     return procedure.equals(VertexMerge.DEFINITION.procedure());

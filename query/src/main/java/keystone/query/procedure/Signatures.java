@@ -35,7 +35,7 @@ final class Signatures {
     Procedure procedure = definition.procedure();
     String mode =
         switch (procedure.access()) {
-          case READ -> "READ";
+          case READ, GUARD, PROJECT -> "READ";
           case WRITE, BATCHES -> "WRITE";
           case SCHEMA -> "SCHEMA";
           case READ_SYSTEM, WRITE_SYSTEM, TERMINATE -> "DBMS";

@@ -35,6 +35,7 @@ public final class ApplyStep extends StreamingStep {
   public void require(Demand demand) {
     idle =
         optionalMatch
+            && !inner.duties().traits().mustRun()
             && demand.duplicates() == Demand.Duplicates.IGNORED
             && Arrays.stream(demand.liveSlots()).noneMatch(inner.ownSlots()::get);
     if (!idle) {

@@ -19,19 +19,13 @@ public final class SliceStep implements Step {
   private final Evaluator skip;
   private final Evaluator limit;
   private final boolean dropsSkipped;
-  private final boolean exhaustive;
 
-  /**
-   * Takes expressions without variables.
-   *
-   * @param exhaustive whether earlier steps go on past the limit, so that any row can fail them
-   */
-  public SliceStep(Evaluator skip, Evaluator limit, boolean exhaustive) {
-    this(skip, limit, true, exhaustive);
+  /** Takes expressions without variables. */
+  public SliceStep(Evaluator skip, Evaluator limit) {
+    this(skip, limit, true);
   }
 
-  private SliceStep(Evaluator skip, Evaluator limit, boolean dropsSkipped, boolean exhaustive) {
-    this.exhaustive = exhaustive;
+  private SliceStep(Evaluator skip, Evaluator limit, boolean dropsSkipped) {
     this.skip = skip;
     this.limit = limit;
     this.dropsSkipped = dropsSkipped;
@@ -39,14 +33,14 @@ public final class SliceStep implements Step {
 
   /** Keeps all the rows that a later slice needs, those that it skips among them. */
   public static SliceStep withSkipped(Evaluator skip, Evaluator limit) {
-    return new SliceStep(skip, limit, false, false);
+    return new SliceStep(skip, limit, false);
   }
 
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
     demand.takePage();
-    if (!exhaustive && skip instanceof Constant first && limit instanceof Constant count) {
+    if (skip instanceof Constant first && limit instanceof Constant count) {
       demand.keepOnly(
           new Demand.FirstRows(
               execution -> end(first.value(execution), count.value(execution)),
@@ -84,7 +78,7 @@ public final class SliceStep implements Step {
         if (count > 0 && !next.accept(batch.keep(rows, count))) {
           unfinished = 0;
         }
-        return exhaustive || unfinished > 0;
+        return unfinished > 0;
       }
 
       @Override

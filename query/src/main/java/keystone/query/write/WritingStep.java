@@ -42,6 +42,9 @@ public abstract class WritingStep implements Step {
     return Math.min(input.size(), from + (batching().isAllowed(execution) ? Batch.ROWS : 1));
   }
 
+  /** Comes before it is given these rows, which are at most a batch, in however many pieces. */
+  protected void prepareFor(Execution execution, Batch input, int from, int to) {}
+
   /** Makes a batch's writes, and adds the rows that result. */
   protected abstract void write(Execution execution, Batch batch, List<Batch> output);
 
@@ -105,8 +108,12 @@ public abstract class WritingStep implements Step {
     int atStart = replacements.count();
     List<Batch> output = new ArrayList<>();
     IntArrayList rightAt = new IntArrayList();
-    for (int from = 0, to; from < input.size(); from = to) {
+    for (int from = 0, prepared = 0, to; from < input.size(); from = to) {
       execution.checkpoint();
+      if (from >= prepared) {
+        prepared = Math.min(input.size(), from + Batch.ROWS);
+        prepareFor(execution, input, from, prepared);
+      }
       to = endOfPiece(execution, input, from);
       Batch piece =
           to - from == input.size() ? input : input.select(Columns.sequence(from, to), to - from);
