@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -16,6 +17,9 @@ public final class Checked {
   public static final String UNFINISHED = ".new";
 
   private static final int HEADER_BYTES = 8;
+
+  /** Java copies all that one call reads or writes to a buffer outside the heap, and keeps that. */
+  private static final int PIECE_BYTES = 1 << 20;
 
   private Checked() {}
 
@@ -46,11 +50,25 @@ public final class Checked {
     file.write(0, out.buffer());
   }
 
-  /** Replaces a file with one frame, atomically and durably. */
-  public static void writeFile(Disk disk, String name, byte[] payload) throws IOException {
+  /** Replaces a file with one frame of these parts, atomically and durably. It copies none. */
+  public static void writeFile(Disk disk, String name, byte[]... parts) throws IOException {
+    CRC32C crc = new CRC32C();
+    Arrays.stream(parts).forEach(crc::update);
+    ByteWriter header = new ByteWriter(HEADER_BYTES);
+    header.writeInt(Arrays.stream(parts).mapToInt(part -> part.length).reduce(0, Math::addExact));
+    header.writeInt((int) crc.getValue());
     try (Disk.File file = disk.open(name + UNFINISHED)) {
       file.truncate(0);
-      overwrite(file, payload);
+      file.write(0, header.buffer());
+      long position = HEADER_BYTES;
+      for (byte[] part : parts) {
+        for (int at = 0; at < part.length; at += PIECE_BYTES) {
+          file.write(
+              position + at,
+              ByteBuffer.wrap(part, at, Math.min(PIECE_BYTES, part.length - at)).slice());
+        }
+        position += part.length;
+      }
       file.force();
     }
     disk.rename(name + UNFINISHED, name);
@@ -58,7 +76,21 @@ public final class Checked {
 
   /** What {@link #writeFile} wrote, or null if the file is missing or damaged. */
   public static byte @Nullable [] readFile(Path file) throws IOException {
-    return Files.exists(file) ? read(new ByteReader(Files.readAllBytes(file))) : null;
+    if (!Files.exists(file)) {
+      return null;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      ByteReader header = new ByteReader(in.readNBytes(HEADER_BYTES));
+      int length = header.remaining() < HEADER_BYTES ? 0 : header.readInt();
+      if (length <= 0 || length > Files.size(file) - HEADER_BYTES) {
+        return null;
+      }
+      byte[] payload = new byte[length];
+      for (int at = 0; at < length; at += PIECE_BYTES) {
+        in.readNBytes(payload, at, Math.min(PIECE_BYTES, length - at));
+      }
+      return checksum(payload) == header.readInt() ? payload : null;
+    }
   }
 
   /** Whether a file is as long as its first frame says. Only the length is read. */

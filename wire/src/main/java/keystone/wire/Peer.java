@@ -27,6 +27,14 @@ public interface Peer {
   /** Bytes that were sent but have not yet left this process, for pacing bulk transfers. */
   long backlogBytes();
 
+  /**
+   * Whether an earlier large answer is still on its way. The peer does not know, and asks for it
+   * again and again, until the copies would break the connection.
+   */
+  default boolean isStillSending() {
+    return backlogBytes() > 256 << 10;
+  }
+
   /** Asks the system, so it is not for a hot path. Unlike the rest, any thread may call it. */
   default Packets packets() {
     return Packets.NONE;

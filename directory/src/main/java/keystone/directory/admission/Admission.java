@@ -14,8 +14,10 @@ import keystone.directory.admission.AdmissionMessages.Fetch;
 import keystone.directory.admission.AdmissionMessages.Probe;
 import keystone.directory.admission.AdmissionMessages.Standing;
 import keystone.directory.state.DirectoryState;
+import keystone.directory.state.SnapshotForms;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -245,7 +247,7 @@ public final class Admission implements Receiver {
     switch (tag) {
       case AdmissionMessages.PROBE -> probed(from, Probe.read(body));
       case AdmissionMessages.STANDING -> take(Standing.read(body));
-      case AdmissionMessages.FETCH -> serve(from, body.readLong());
+      case AdmissionMessages.FETCH -> serve(from, Fetch.read(body));
       case AdmissionMessages.COPY -> take(from, Copy.read(body));
       default -> throw new FormatException("admission takes no message with the tag " + tag);
     }
@@ -275,11 +277,21 @@ public final class Admission implements Receiver {
         && probes.values().stream().anyMatch(probe -> probe.phase == Phase.WAITING);
   }
 
-  private void serve(Peer to, long theirNonce) {
+  private void serve(Peer to, Fetch fetch) {
     if (phase != Phase.RUNNING) {
-      to.send(new Copy(theirNonce, false, history.level(), stored));
-    } else if (host.leads()) {
-      host.commitBarrier(log -> to.send(new Copy(theirNonce, true, loop.level().number(), log)));
+      sendCopy(to, fetch, false, history.level(), stored);
+    } else if (host.leads() && !to.isStillSending()) {
+      host.commitBarrier(log -> sendCopy(to, fetch, true, loop.level().number(), log));
+    }
+  }
+
+  private static void sendCopy(Peer to, Fetch fetch, boolean readmits, int level, StoredLog log) {
+    if (!to.isStillSending()) {
+      StoredLog sent =
+          Level.FOURTH.isIn(fetch.newestLevel())
+              ? log
+              : log.withSnapshot(SnapshotForms.forItsLevel(log.snapshot()));
+      to.send(new Copy(fetch.nonce(), readmits, level, sent));
     }
   }
 
@@ -401,7 +413,8 @@ public final class Admission implements Receiver {
   private void fetch(List<Standing> sources) {
     if (!sources.isEmpty() && loop.nowNanos() - nextFetchNanos >= 0) {
       nextFetchNanos = loop.nowNanos() + REFETCH_NANOS;
-      sources.forEach(source -> requireNonNull(others.get(source.sender())).send(new Fetch(nonce)));
+      Fetch fetch = new Fetch(nonce, loop.level().supported().newest());
+      sources.forEach(source -> requireNonNull(others.get(source.sender())).send(fetch));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.Message;
 import keystone.wire.directory.Witness;
@@ -97,8 +98,16 @@ final class AdmissionMessages {
     }
   }
 
-  /** Asks a leader for readmission, or a stopped member for its log. */
-  record Fetch(long nonce) implements Message {
+  /**
+   * Asks a leader for readmission, or a stopped member for its log.
+   *
+   * @param newestLevel that of the asker's build. Release 0.4.0 neither writes nor reads it
+   */
+  record Fetch(long nonce, int newestLevel) implements Message {
+    static Fetch read(ByteReader in) {
+      return new Fetch(in.readLong(), in.remaining() > 0 ? in.readByte() : Level.THIRD.number());
+    }
+
     @Override
     public int tag() {
       return FETCH;
@@ -107,6 +116,7 @@ final class AdmissionMessages {
     @Override
     public void write(ByteWriter out) {
       out.writeLong(nonce);
+      out.writeByte(newestLevel);
     }
   }
 

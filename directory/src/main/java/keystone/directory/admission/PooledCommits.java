@@ -23,8 +23,7 @@ final class PooledCommits {
         .filter(history -> history.clusterId() == state.image().clusterId())
         .flatMap(history -> history.finishedVersions().stream())
         .forEach(state.recentCommits()::noteFinished);
-    return new StoredLog(
-        chosen.term(), chosen.snapshotEnd(), state.snapshot(), chosen.entries(), chosen.end());
+    return chosen.withSnapshot(state.snapshot());
   }
 
   /** A log that ends in another term may have entries that were never committed. */

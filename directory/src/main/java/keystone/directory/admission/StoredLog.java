@@ -23,6 +23,10 @@ public record StoredLog(
     return new StoredLog(newTerm, snapshotEnd, snapshot, entries, end);
   }
 
+  StoredLog withSnapshot(byte[] other) {
+    return new StoredLog(term, snapshotEnd, other, entries, end);
+  }
+
   static StoredLog read(ByteReader in) {
     return new StoredLog(
         in.readVarLong(),

@@ -12,12 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogDifference;
+import keystone.model.catalog.CatalogTrail;
+import keystone.model.catalog.CatalogUpdate;
+import keystone.model.io.Level;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes image deltas, once for all the clients that are at the same version.
@@ -31,12 +37,12 @@ final class Deltas {
   static final byte[] NONE = new byte[0];
   private static final int REMEMBERED = 8_192;
   private static final int FEW_CHANGES = 128;
-  private static final int MAX_BACKLOG_BYTES = 256 << 10;
   private static final long NANOS_PER_BYTE = 10;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(10);
 
   private final Loop loop;
   private final Map<Long, byte[]> byBase = new HashMap<>();
+  private final CatalogTrail catalogs = new CatalogTrail();
   private final ArrayDeque<Placement> recent = new ArrayDeque<>();
 
   /** Every node, by its id, in the order of their latest changes. */
@@ -69,8 +75,7 @@ final class Deltas {
     if (next.version() != image.version()) {
       proxiesChangedAt =
           next.knownProxies().equals(image.knownProxies()) ? proxiesChangedAt : next.version();
-      boolean sameNames = next.catalog().withNamesOf(image.catalog()).equals(next.catalog());
-      namesChangedAt = sameNames ? namesChangedAt : next.version();
+      followCatalog(next);
       ClusterImage last = image;
       image = next;
       if (!next.nodes().equals(last.nodes())) {
@@ -79,6 +84,23 @@ final class Deltas {
       byBase.clear();
       remember(changed);
     }
+  }
+
+  private void followCatalog(ClusterImage next) {
+    Catalog last = image.catalog();
+    if (next.catalog().version() != last.version()) {
+      namesChangedAt = next.catalog().hasNamesOf(last) ? namesChangedAt : next.version();
+      if (next.has(Level.FOURTH)) {
+        catalogs.add(CatalogDifference.between(last, next.catalog()));
+      }
+    }
+  }
+
+  private @Nullable CatalogUpdate catalogSince(long baseVersion) {
+    CatalogUpdate update = catalogs.between(baseVersion, image.catalog());
+    return update instanceof CatalogUpdate.Whole(Catalog whole) && namesChangedAt <= baseVersion
+        ? new CatalogUpdate.WithoutNames(whole.withNamesOf(Catalog.EMPTY))
+        : update;
   }
 
   private void rememberNodesChangedAfter(long version) {
@@ -95,12 +117,8 @@ final class Deltas {
     }
   }
 
-  /**
-   * Whether an earlier delta is still on its way. The client does not know, and asks for it again
-   * and again, until the copies would break the connection.
-   */
   static boolean isStillSending(Peer client) {
-    return client.backlogBytes() > MAX_BACKLOG_BYTES;
+    return client.isStillSending();
   }
 
   /** Whether a client that needs the whole image has to ask again later. */
@@ -193,7 +211,7 @@ final class Deltas {
             changed,
             candidates,
             proxiesChangedAt > baseVersion,
-            namesChangedAt > baseVersion)
+            catalogSince(baseVersion))
         .encode();
   }
 }

@@ -91,7 +91,7 @@ final class Follower {
 
   /** Sends the node, if it is connected, what it lacks. */
   void send(Deltas deltas, long nowNanos, Function<byte[], NodeUpdate> update) {
-    if (peer == null || Deltas.isStillSending(peer)) {
+    if (peer == null || peer.isStillSending()) {
       return;
     }
     byte[] delta =

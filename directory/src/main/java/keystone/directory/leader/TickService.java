@@ -266,7 +266,7 @@ final class TickService {
       heard(to, tick, session);
     }
     boolean live = session.isLive();
-    if (live && (deltas.mustWait(latest.imageVersion()) || Deltas.isStillSending(to))) {
+    if (live && (deltas.mustWait(latest.imageVersion()) || to.isStillSending())) {
       return;
     }
 
@@ -329,7 +329,7 @@ final class TickService {
         && from.equals(sender.peer)
         && receiver != null
         && receiver.peer != null
-        && !Deltas.isStillSending(receiver.peer)) {
+        && !receiver.peer.isStillSending()) {
       receiver.peer.send(mail);
     }
   }

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
+import keystone.directory.state.SnapshotForms;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Checked;
@@ -168,10 +169,11 @@ final class MemberFolder {
    * stores those too, but with no checksum.
    */
   static void writeState(SnapshotWriter writer, LogEnd end, byte[] state) throws IOException {
-    ByteWriter out = new ByteWriter();
-    end.write(out);
-    out.writeBytes(state);
-    Checked.writeFile(new FileDisk(Path.of(writer.getPath())), STATE, out.toArray());
+    byte[] stored = SnapshotForms.forItsLevel(state);
+    ByteWriter start = new ByteWriter();
+    end.write(start);
+    start.writeVarInt(stored.length);
+    Checked.writeFile(new FileDisk(Path.of(writer.getPath())), STATE, start.toArray(), stored);
     writer.addFile(STATE);
   }
 
@@ -182,7 +184,9 @@ final class MemberFolder {
       return null;
     }
     ByteReader in = new ByteReader(bytes);
-    return StoredLog.ofSnapshot(LogEnd.read(in), in.readBytes());
+    LogEnd end = LogEnd.read(in);
+    in.readVarInt();
+    return StoredLog.ofSnapshot(end, SnapshotForms.compact(in));
   }
 
   private long currentGeneration() throws IOException {
@@ -197,15 +201,20 @@ final class MemberFolder {
 
   private static StoredLog readSnapshot(Path folder) throws IOException {
     StoredLog latest = StoredLog.EMPTY;
-    try (Stream<Path> children = Files.list(snapshots(folder))) {
-      for (Path child : children.toList()) {
-        boolean finished =
-            child.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX);
-        StoredLog found = finished ? readState(child) : null;
-        latest = found != null && found.end().compareTo(latest.end()) > 0 ? found : latest;
-      }
+    for (Path snapshot : finishedSnapshots(folder)) {
+      StoredLog found = readState(snapshot);
+      latest = found != null && found.end().compareTo(latest.end()) > 0 ? found : latest;
     }
     return latest;
+  }
+
+  private static List<Path> finishedSnapshots(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(snapshots(folder))) {
+      return children
+          .filter(
+              child -> child.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
+          .toList();
+    }
   }
 
   private void writeSnapshot(Path folder, StoredLog log) throws IOException {
@@ -222,7 +231,8 @@ final class MemberFolder {
               .build());
     }
     // JRaft reports some failures to finish a snapshot only in its log.
-    if (!readSnapshot(folder).end().equals(log.snapshotEnd())) {
+    List<Path> finished = finishedSnapshots(folder);
+    if (finished.isEmpty() || Checked.readFile(finished.getFirst().resolve(STATE)) == null) {
       throw new IOException("cannot write a snapshot in " + folder);
     }
   }

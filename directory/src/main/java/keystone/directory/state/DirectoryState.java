@@ -32,11 +32,10 @@ import keystone.wire.history.RebuiltCopy;
  * Everything that the directory's members agree on, as of one version.
  *
  * <p>A snapshot is a format byte, its level (from format 4), the scalar fields, the whole image as
- * a delta, and then the parts of each table that the image does not show.
+ * a delta, and then the parts of each table that the image does not show. See {@link CapturedState}
+ * and {@link SnapshotForms}.
  */
 public final class DirectoryState {
-  private static final int SNAPSHOT_FORMAT = ImageDelta.FORMAT;
-
   private final NodeTable nodes;
   private final PlacementTable placements;
   private final CatalogTable catalog;
@@ -356,6 +355,9 @@ public final class DirectoryState {
       default -> {}
     }
     history.apply(change, version, ownerRecord.ownerEpoch());
+    if (has(Level.FOURTH)) {
+      history.dropDescribedAccounts();
+    }
   }
 
   private boolean mayReinstate(RebuiltCopy.Taken taken) {
@@ -441,21 +443,12 @@ public final class DirectoryState {
     return captureSnapshot().get();
   }
 
-  /** Encodes all but the image, which is large and immutable, and so is left to any thread. */
+  /** Any thread may finish the encoding. */
   public Supplier<byte[]> captureSnapshot() {
-    ClusterImage captured = image;
-    byte[] tables = encodeTables();
-    return () -> {
-      ByteWriter out = new ByteWriter();
-      out.writeByte(SNAPSHOT_FORMAT);
-      out.writeLevel(captured.level());
-      captured.since(0).write(out);
-      out.writeRaw(tables, 0, tables.length);
-      return out.toArray();
-    };
+    return capture()::encode;
   }
 
-  private byte[] encodeTables() {
+  CapturedState capture() {
     ByteWriter out = new ByteWriter();
     out.setLevel(level);
     out.writeVarLong(version);
@@ -473,7 +466,9 @@ public final class DirectoryState {
     sessions.write(out);
     offices.write(out);
     catalog.settings.write(out);
-    history.write(out);
+    history.state().write(out);
+    byte[] beforeCatalogs = out.toArray();
+    out.clear();
     if (out.has(Level.THIRD)) {
       followers.write(out);
     }
@@ -482,17 +477,17 @@ public final class DirectoryState {
       cutoffs.write(out);
       out.writeVarLong(placements.movesCompleted);
     }
-    return out.toArray();
+    return new CapturedState(image, beforeCatalogs, history.copyOfCatalogs(), out.toArray());
   }
 
   /** No bytes give the initial state. */
   public static DirectoryState restore(byte[] snapshot) {
-    if (snapshot.length == 0) {
-      return new DirectoryState();
-    }
-    ByteReader in = new ByteReader(snapshot);
+    return snapshot.length == 0 ? new DirectoryState() : read(new ByteReader(snapshot));
+  }
+
+  static DirectoryState read(ByteReader in) {
     String what = "the directory's snapshot";
-    int format = in.readFormat(what, SNAPSHOT_FORMAT);
+    int format = in.readFormat(what, CapturedState.FORMAT);
     if (format >= 4) {
       in.readLevel(what);
     } else {
@@ -526,7 +521,7 @@ public final class DirectoryState {
       state.catalog.settings = SettingVersions.read(in);
     }
     if (format >= 5) {
-      state.history.read(in);
+      state.history.read(in, format, state.image.catalog());
       if (in.has(Level.THIRD)) {
         state.followers.read(in);
       }

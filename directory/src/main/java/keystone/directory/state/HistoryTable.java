@@ -2,13 +2,12 @@ package keystone.directory.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
-import keystone.model.io.ByteWriter;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryBounds;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The checkpoints with their catalogs, and how far the archive reaches (K1, A5). */
 public final class HistoryTable {
-  private final Map<Long, Catalog> catalogs = new TreeMap<>();
+  private final NavigableMap<Long, Catalog> catalogs = new TreeMap<>();
   private final List<Checkpoint> checkpoints = new ArrayList<>();
   private final List<HistoryState.KeptKey> unarchivedKeys = new ArrayList<>();
   private long maxKeepSeconds;
@@ -35,7 +34,10 @@ public final class HistoryTable {
     return state;
   }
 
-  /** The catalog of the checkpoint at this version, if there is one. */
+  /**
+   * The catalog of the checkpoint at this version, if there is one. It may lack its users, teams
+   * and roles unless the checkpoint is still being taken.
+   */
   public @Nullable Catalog catalogOf(long version) {
     return catalogs.get(version);
   }
@@ -161,6 +163,20 @@ public final class HistoryTable {
     }
   }
 
+  /** Only a checkpoint's description needs its accounts. Reads of it go by today's (K5). */
+  void dropDescribedAccounts() {
+    catalogs.replaceAll((version, catalog) ->
+        checkpoints.stream()
+                .anyMatch(
+                    each -> each.version() == version && each.stage() == Checkpoint.Stage.TAKING)
+            ? catalog
+            : catalog.withAccountsOf(Catalog.EMPTY));
+  }
+
+  NavigableMap<Long, Catalog> copyOfCatalogs() {
+    return new TreeMap<>(catalogs);
+  }
+
   private void limit(long seconds) {
     maxKeepSeconds = settings == null ? seconds : settings.maxKeep().toSeconds();
   }
@@ -240,7 +256,7 @@ public final class HistoryTable {
             rebuiltAt);
   }
 
-  void read(ByteReader in) {
+  void read(ByteReader in, int format, Catalog current) {
     HistoryState saved = HistoryState.read(in);
     checkpoints.addAll(saved.checkpoints());
     maxKeepSeconds = saved.maxKeepSeconds();
@@ -250,19 +266,7 @@ public final class HistoryTable {
     rebuiltAt = saved.rebuiltAt();
     settings = saved.settings();
     unarchivedKeys.addAll(saved.unarchivedKeys());
-    for (int left = in.readCount(); left > 0; left--) {
-      catalogs.put(in.readVarLong(), Catalog.read(in));
-    }
+    catalogs.putAll(CapturedState.readCatalogs(in, format, current));
     publish();
-  }
-
-  void write(ByteWriter out) {
-    state.write(out);
-    out.writeList(
-        catalogs.entrySet(),
-        (entry, to) -> {
-          to.writeVarLong(entry.getKey());
-          entry.getValue().write(to);
-        });
   }
 }

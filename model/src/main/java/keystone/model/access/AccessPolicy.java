@@ -2,7 +2,6 @@ package keystone.model.access;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -30,8 +29,7 @@ public record AccessPolicy(
   }
 
   private int positionOf(String name) {
-    return Collections.binarySearch(
-        roles, new Role(name, List.of(), List.of()), Comparator.comparing(Role::name));
+    return positionIn(roles, Role::name, name);
   }
 
   /** Whether gaining or losing a label can change who may find a vertex. */
@@ -52,15 +50,11 @@ public record AccessPolicy(
   /** With a role, which may have another name, in place of the one of this name. Null drops it. */
   public AccessPolicy withRole(String name, @Nullable Role role) {
     String now = role == null ? null : role.name();
-    if (role != null && role.name().equals(name) && role(name) != null) {
-      // The directory does this for each of a transaction's grants.
-      List<Role> changed = new ArrayList<>(roles);
-      changed.set(positionOf(name), role);
-      return new AccessPolicy(Collections.unmodifiableList(changed), providers, audited);
-    }
     return new AccessPolicy(
         replaced(roles, Role::name, name, role),
-        providers.stream().map(each -> each.replacingRole(name, now)).toList(),
+        name.equals(now)
+            ? providers
+            : providers.stream().map(each -> each.replacingRole(name, now)).toList(),
         audited);
   }
 
@@ -109,11 +103,33 @@ public record AccessPolicy(
 
   private static <T> List<T> replaced(
       List<T> items, Function<T, String> nameOf, String name, @Nullable T item) {
-    return Stream.concat(
-            items.stream().filter(each -> !nameOf.apply(each).equals(name)),
-            Stream.ofNullable(item))
-        .sorted(Comparator.comparing(nameOf))
-        .toList();
+    List<T> changed = new ArrayList<>(items);
+    int at = positionIn(changed, nameOf, name);
+    if (at >= 0) {
+      changed.remove(at);
+    }
+    if (item != null) {
+      int next = positionIn(changed, nameOf, nameOf.apply(item));
+      changed.add(next < 0 ? ~next : next + 1, item);
+    }
+    return Collections.unmodifiableList(changed);
+  }
+
+  /** As {@link Collections#binarySearch}, among items in the order of their names. */
+  public static <T> int positionIn(List<T> items, Function<T, String> nameOf, String name) {
+    int low = 0;
+    for (int high = items.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = nameOf.apply(items.get(middle)).compareTo(name);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return ~low;
   }
 
   /** The initial one is a single false, since every small change of the catalog carries it. */

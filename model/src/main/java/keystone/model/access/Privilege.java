@@ -32,8 +32,13 @@ public record Privilege(
     return new Privilege(
         in.readEnum(Action.values()),
         in.readEnum(Target.values()),
-        in.readOptional(ByteReader::readString),
-        in.readOptional(ByteReader::readString));
+        in.readOptional(Privilege::readName),
+        in.readOptional(Privilege::readName));
+  }
+
+  /** Few names stand in very many privileges, and a copy of one takes more than its privilege. */
+  private static String readName(ByteReader in) {
+    return in.readString().intern();
   }
 
   public void write(ByteWriter out) {

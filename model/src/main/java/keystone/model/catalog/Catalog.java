@@ -389,6 +389,21 @@ public record Catalog(
     return with(other, other, other.access);
   }
 
+  /** Whether those are the same in another. */
+  public boolean hasNamesOf(Catalog other) {
+    return labels.equals(other.labels)
+        && types.equals(other.types)
+        && properties.equals(other.properties)
+        && users.equals(other.users)
+        && teams.equals(other.teams)
+        && access.equals(other.access);
+  }
+
+  /** The same catalog, but made of another's parts where they are alike, to save memory. */
+  public Catalog sharing(Catalog other) {
+    return other.version == 0 ? this : CatalogDifference.between(other, this).applyTo(other);
+  }
+
   /** This one with another's users, teams and roles. */
   public Catalog withAccountsOf(Catalog other) {
     return with(this, other, other.access);

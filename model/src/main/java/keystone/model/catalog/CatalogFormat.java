@@ -31,15 +31,9 @@ final class CatalogFormat {
         Tokens.read(in),
         Tokens.read(in),
         Tokens.read(in),
-        in.readList(from ->
-            new Catalog.Key(
-                from.readString(),
-                from.readVarInt(),
-                from.readVarInt(),
-                format < 3 ? Catalog.Key.Origin.IMPLIED : Catalog.Key.Origin.read(from))),
+        in.readList(format < 3 ? CatalogFormat::readKeyWithoutOrigin : CatalogFormat::readKey),
         in.readList(TimeProperty::read),
-        in.readList(from ->
-            new Catalog.Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
+        in.readList(CatalogFormat::readFence),
         in.readList(from -> Index.read(from, indexNames)),
         format == 1 ? List.of() : in.readList(Unique::read),
         in.readList(format < 4 ? User::readWithOneRole : User::read),
@@ -66,22 +60,9 @@ final class CatalogFormat {
     catalog.labels().write(out);
     catalog.types().write(out);
     catalog.properties().write(out);
-    out.writeList(
-        catalog.keys(),
-        (key, to) -> {
-          to.writeString(key.name());
-          to.writeVarInt(key.label());
-          to.writeVarInt(key.property());
-          key.origin().write(to);
-        });
+    out.writeList(catalog.keys(), CatalogFormat::writeKey);
     out.writeList(catalog.timeProperties(), TimeProperty::write);
-    out.writeList(
-        catalog.fences(),
-        (fence, to) -> {
-          to.writeVarLong(fence.session());
-          to.writeIntArray(fence.labels());
-          to.writeIntArray(fence.types());
-        });
+    out.writeList(catalog.fences(), CatalogFormat::writeFence);
     out.writeList(catalog.indexes(), (index, to) -> index.write(to, indexNames));
     out.writeList(catalog.uniques(), Unique::write);
     out.writeList(catalog.users(), User::write);
@@ -97,5 +78,31 @@ final class CatalogFormat {
     if (format == FORMAT) {
       out.writeList(catalog.formerKeys(), FormerKey::write);
     }
+  }
+
+  private static Catalog.Key readKeyWithoutOrigin(ByteReader in) {
+    return new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt());
+  }
+
+  static Catalog.Key readKey(ByteReader in) {
+    return new Catalog.Key(
+        in.readString(), in.readVarInt(), in.readVarInt(), Catalog.Key.Origin.read(in));
+  }
+
+  static void writeKey(Catalog.Key key, ByteWriter out) {
+    out.writeString(key.name());
+    out.writeVarInt(key.label());
+    out.writeVarInt(key.property());
+    key.origin().write(out);
+  }
+
+  static Catalog.Fence readFence(ByteReader in) {
+    return new Catalog.Fence(in.readVarLong(), in.readIntArray(), in.readIntArray());
+  }
+
+  static void writeFence(Catalog.Fence fence, ByteWriter out) {
+    out.writeVarLong(fence.session());
+    out.writeIntArray(fence.labels());
+    out.writeIntArray(fence.types());
   }
 }

@@ -33,7 +33,17 @@ public record FenceHistory(List<Rise> rises) {
    * @param digests of what has been closed, as in a {@link CatalogLock}, whose writes it concerns
    *     too
    */
-  public record Rise(long fromVersion, WriteScope scope, List<Long> digests) {}
+  public record Rise(long fromVersion, WriteScope scope, List<Long> digests) {
+    static Rise read(ByteReader in) {
+      return new Rise(in.readVarLong(), WriteScope.read(in), CatalogLock.readDigests(in));
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarLong(fromVersion);
+      scope.write(out);
+      CatalogLock.writeDigests(digests, out);
+    }
+  }
 
   public FenceHistory with(Rise rise) {
     if (rise.scope.labels().size() + rise.scope.types().size() > MOST_NAMES) {
@@ -104,18 +114,10 @@ public record FenceHistory(List<Rise> rises) {
   }
 
   static FenceHistory read(ByteReader in) {
-    return new FenceHistory(
-        in.readList(from ->
-            new Rise(from.readVarLong(), WriteScope.read(from), CatalogLock.readDigests(from))));
+    return new FenceHistory(in.readList(Rise::read));
   }
 
   void write(ByteWriter out) {
-    out.writeList(
-        rises,
-        (rise, to) -> {
-          to.writeVarLong(rise.fromVersion);
-          rise.scope.write(to);
-          CatalogLock.writeDigests(rise.digests, to);
-        });
+    out.writeList(rises, Rise::write);
   }
 }

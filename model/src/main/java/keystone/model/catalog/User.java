@@ -114,7 +114,7 @@ public record User(
   }
 
   private static List<String> readNames(ByteReader in) {
-    return List.copyOf(in.readList(ByteReader::readString));
+    return List.copyOf(in.readList(from -> from.readString().intern()));
   }
 
   private static void writeNames(List<String> names, ByteWriter out) {

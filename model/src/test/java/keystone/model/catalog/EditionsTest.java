@@ -2,6 +2,7 @@ package keystone.model.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,20 @@ class EditionsTest {
         List.of(expiring(3, 300), expiring(1, 100), expiring(2, 200), expiring(3, 300));
 
     assertThat(catalogs.stream().map(answers::of)).containsExactly(3L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void aMemoThatIsNotAskedAgainLetsGoOfItsCatalog() {
+    List<Long> derived = new ArrayList<>();
+    Editions.Memo<Boolean> memo = plans.memo(catalog -> derived.add(catalog.version()));
+    memo.under(building(1, 0));
+    plans.of(building(2, 40));
+    memo.under(building(1, 0));
+    assertThat(derived).containsExactly(1L);
+
+    plans.of(building(3, 100));
+    memo.under(building(1, 0));
+    assertThat(derived).containsExactly(1L, 1L);
   }
 
   private static Catalog building(long version, int percent) {

@@ -12,6 +12,7 @@ import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryReply;
 
 /** Puts checkpoints' descriptions in the bucket (K2, K3). Its methods block the calling fiber. */
 final class Descriptions {
@@ -24,8 +25,10 @@ final class Descriptions {
    */
   static void write(
       Coordinator turn, Checkpoint checkpoint, ManifestPoll poll, BooleanSupplier isWanted) {
-    Catalog catalog = Fiber.await(turn.directory().lookWithCatalogOf(checkpoint)).catalog();
-    if (catalog == null) {
+    HistoryReply reply = Fiber.await(turn.directory().lookWithCatalogOf(checkpoint));
+    Catalog catalog = reply.catalog();
+    // Once another has described it, the directory no longer has its accounts.
+    if (catalog == null || !reply.state().checkpoints().contains(checkpoint)) {
       return;
     }
     turn.log(new HistoryCommand.Pass());

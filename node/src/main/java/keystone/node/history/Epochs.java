@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import keystone.blob.Urgency;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogTrail;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.catalog.Feed;
 import keystone.model.io.Level;
@@ -28,6 +28,7 @@ import keystone.wire.history.HistoryState;
 final class Epochs {
   private final Shards shards;
   private final EndPoll poll;
+  private final CatalogTrail catalogs;
 
   /** A turn may have begun just before the last epoch was logged. */
   private long leastFrontier;
@@ -38,7 +39,8 @@ final class Epochs {
   private String lastHeader = "";
   private EpochLinks lastLinks = EpochLinks.NONE;
 
-  Epochs(NodeCalls calls) {
+  Epochs(NodeCalls calls, CatalogTrail catalogs) {
+    this.catalogs = catalogs;
     shards = new Shards(calls);
     poll = new EndPoll(calls);
   }
@@ -58,7 +60,6 @@ final class Epochs {
     List<ChangeFileRef> files =
         new ArrayList<>(shards.archive(now, image, image.placements(), after));
     files.addAll(new FarEnds(turn, shards, poll, files).answer());
-    Catalog changed = image.catalog().version() > after ? image.catalog() : null;
     Dating dating = withLeapOfOwnClock(now.dating(), askedAtMillis);
     long doubtMillis = image.has(Level.THIRD) ? dating.doubtMillis() : 0;
     Epoch epoch =
@@ -69,7 +70,7 @@ final class Epochs {
             dating.millis(),
             now.nextId(),
             turn.state().archive().header(),
-            changed,
+            catalogs.between(after, image.catalog()),
             files,
             linksAfter(turn),
             image.catalog().feed().isOn()

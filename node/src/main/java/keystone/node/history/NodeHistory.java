@@ -8,6 +8,7 @@ import keystone.blob.BlobStore;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.ManifestPoll;
 import keystone.directory.client.NodeAgent;
+import keystone.model.catalog.CatalogTrail;
 import keystone.node.bucket.BucketWatch;
 import keystone.node.primary.Primaries;
 import keystone.node.replica.HistorySettings;
@@ -56,6 +57,7 @@ public final class NodeHistory {
   private final Map<Integer, Shard> shards = new HashMap<>();
 
   // The node's own image lacks the placements that do not involve it.
+  private final CatalogTrail catalogs = new CatalogTrail();
   private ClusterImage image = ClusterImage.EMPTY;
   private HistoryState state = HistoryState.NONE;
   private long turnDueNanos;
@@ -90,7 +92,7 @@ public final class NodeHistory {
     calls = new NodeCalls(loop, network);
     reads = new ChangeReads(node, agent, uploads, bucket);
     ends = new EndReads(node);
-    epochs = new Epochs(calls);
+    epochs = new Epochs(calls, catalogs);
     own = node.settings().history();
     looking = new Duty(loop);
     archiving = new Duty(loop);
@@ -170,7 +172,9 @@ public final class NodeHistory {
   private void takeTurn() {
     long askedAtMillis = node.loop().epochMillis();
     HistoryReply now = Fiber.await(directory.lookWithRouting(image.version()));
-    image = image.with(ImageDelta.decode(now.delta()));
+    ImageDelta delta = ImageDelta.decode(now.delta());
+    image = image.with(delta);
+    catalogs.follow(delta == null ? null : delta.catalog());
     state = now.state();
     Coordinator turn = new Coordinator(now, image, directory, uploads, bucket);
     if (now.archiveLacks(now.version())) {

@@ -43,7 +43,9 @@ public final class CheckpointSnapshots {
                       .askHistory(history -> history.lookWithCatalogOf(checkpoint), lifeline)
                       .catalog())
               .orElseThrow(() -> missing(name))
-              .withoutCommonValues();
+              .withoutCommonValues()
+              .withAccountsOf(Catalog.EMPTY)
+              .sharing(directory.latestImage().catalog());
       catalogs.put(checkpoint.version(), catalog);
     }
     ClusterImage today = directory.latestImage();

@@ -2,6 +2,8 @@ package keystone.proxy.feed;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogUpdate;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.catalog.Expiry;
 import keystone.model.io.Level;
@@ -128,9 +130,9 @@ final class FeedRecords implements AutoCloseable {
             });
     // A header of release 0.3.0 has only its catalog's sample.
     cutoffs =
-        epoch.catalog() == null
-            ? epoch.cutoffs()
-            : epoch.cutoffs().since(epoch.after(), epoch.catalog());
+        epoch.catalog() instanceof CatalogUpdate.Whole(Catalog sample)
+            ? epoch.cutoffs().since(epoch.after(), sample)
+            : epoch.cutoffs();
     for (CutoffLog.Move move : cutoffs.moves()) {
       FeedRecord expiry =
           FeedRecord.of(

@@ -89,7 +89,6 @@ class RoutingUpdatesTest {
                 nodes,
                 placements,
                 null,
-                false,
                 null,
                 List.of(),
                 OwnerRecord.NONE,

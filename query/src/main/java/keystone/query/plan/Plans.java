@@ -7,24 +7,16 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
 import keystone.model.change.Misfits;
 import keystone.query.graph.Graph;
-import org.jspecify.annotations.Nullable;
 
 /** The plan of a query, or of a stage, for the latest edition of the catalog that it has met. */
 public final class Plans {
-  private final Editions editions;
-  private final Function<Catalog, PlanContext> contexts;
-  private final Function<Builder, List<Binding>> clauses;
-  private volatile @Nullable Planned latest;
-
-  private record Planned(long edition, Plan plan) {}
+  private final Editions.Memo<Plan> latest;
 
   Plans(
       Editions editions,
       Function<Catalog, PlanContext> contexts,
       Function<Builder, List<Binding>> clauses) {
-    this.editions = editions;
-    this.contexts = contexts;
-    this.clauses = clauses;
+    latest = editions.memo(catalog -> Plan.withPageOrder(() -> contexts.apply(catalog), clauses));
   }
 
   /** Plans nothing yet. Thread-safe. */
@@ -37,13 +29,7 @@ public final class Plans {
   }
 
   public Plan under(Catalog catalog) {
-    long edition = editions.of(catalog);
-    Planned planned = latest;
-    if (planned == null || planned.edition != edition) {
-      planned = new Planned(edition, Plan.withPageOrder(() -> contexts.apply(catalog), clauses));
-      latest = planned;
-    }
-    return planned.plan;
+    return latest.under(catalog);
   }
 
   /** The plan that a transaction is about to run, once every name that it writes has been made. */

@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import keystone.blob.BlobInfo;
@@ -20,6 +21,8 @@ import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.directory.state.DirectoryState;
+import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteWriter;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.sim.workload.FeedFollower;
@@ -53,7 +56,7 @@ public final class SoundHistory {
   private static final int WIDENING = 3;
 
   private final CommittedChanges truth = new CommittedChanges();
-  private final NavigableSet<Long> catalogVersions = new TreeSet<>();
+  private final NavigableMap<Long, Catalog> catalogs = new TreeMap<>();
   private final ToldCutoffs cutoffs = new ToldCutoffs();
   private final Set<String> checkedEpochs = new HashSet<>();
   private final Map<String, List<String>> objectsOfCheckpoints = new HashMap<>();
@@ -72,7 +75,7 @@ public final class SoundHistory {
   void onEntry(DirectoryState state) {
     directory = state;
     truth.onEntry(state.sessions().decisions()::commitVersion);
-    catalogVersions.add(state.image().catalog().version());
+    catalogs.put(state.image().catalog().version(), state.image().catalog());
     for (BlobInfo object : bucket.list("history/epochs/").join()) {
       if (checkedEpochs.add(object.name())) {
         Epoch epoch = Epoch.decode(fetch(object.name(), object.sizeBytes()), object.name());
@@ -176,8 +179,10 @@ public final class SoundHistory {
   private void check(RestorePoint point, List<List<SegmentRef>> segments, StoredRows stored) {
     String what =
         "version " + point.version() + ", restored from " + point.checkpoint().name() + ",";
-    if (point.catalog().version() != requireNonNull(catalogVersions.floor(point.version()))) {
-      throw new AssertionError(what + " has the catalog of version " + point.catalog().version());
+    Catalog logged = requireNonNull(catalogs.floorEntry(point.version())).getValue();
+    if (!Arrays.equals(encode(point.catalog()), encode(logged))) {
+      throw new AssertionError(
+          what + " has another catalog than the log, of version " + point.catalog().version());
     }
     PlainRows model = new PlainRows();
     truth.between(0, point.version()).forEach(part -> part.changes().forEach(model::apply));
@@ -190,11 +195,17 @@ public final class SoundHistory {
     requireEqual(what, model.visibleUnder(point.catalog()), restored.visibleUnder(point.catalog()));
   }
 
+  private static byte[] encode(Catalog catalog) {
+    ByteWriter out = new ByteWriter();
+    catalog.write(out);
+    return out.toArray();
+  }
+
   /** What precedes the oldest checkpoint may have been swept already. */
   private void check(Epoch epoch) {
     long after = Math.max(epoch.after(), state().archive().start());
     if (epoch.catalog() == null
-        && requireNonNull(catalogVersions.floor(epoch.through())) > epoch.after()) {
+        && requireNonNull(catalogs.floorKey(epoch.through())) > epoch.after()) {
       throw new AssertionError(
           "the epoch through " + epoch.through() + " lacks a change of the catalog");
     }

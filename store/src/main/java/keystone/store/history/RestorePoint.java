@@ -2,7 +2,6 @@ package keystone.store.history;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.Epoch;
@@ -48,7 +47,7 @@ public record RestorePoint(
       if (last != null) {
         files.addAll(last.filesWithin(base.version(), epoch.after()));
       }
-      catalog = Objects.requireNonNullElse(epoch.catalog(), catalog);
+      catalog = epoch.catalog() == null ? catalog : epoch.catalog().applyTo(catalog);
       last = epoch;
       lastDoubtMillis = doubtMillis;
     }

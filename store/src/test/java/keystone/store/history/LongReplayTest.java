@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogUpdate;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.catalog.Tokens;
 import keystone.model.io.Level;
@@ -72,7 +73,7 @@ final class LongReplayTest {
               after,
               1,
               "",
-              catalog,
+              new CatalogUpdate.Whole(catalog),
               List.of(),
               EpochLinks.NONE,
               CutoffLog.EMPTY);

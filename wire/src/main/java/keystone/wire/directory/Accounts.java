@@ -2,8 +2,6 @@ package keystone.wire.directory;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.ErrorCode;
@@ -66,13 +64,11 @@ public final class Accounts {
   }
 
   private int positionOfUser(String name) {
-    return Collections.binarySearch(
-        users, new User(name, "", "", List.of()), Comparator.comparing(User::name));
+    return AccessPolicy.positionIn(users, User::name, name);
   }
 
   private int positionOfTeam(String name) {
-    return Collections.binarySearch(
-        teams, Team.withDefaults(1, name), Comparator.comparing(Team::name));
+    return AccessPolicy.positionIn(teams, Team::name, name);
   }
 
   /** Refuses it unless its user or team is as it was seen. */
@@ -167,8 +163,8 @@ public final class Accounts {
       users.remove(positionOfUser(change.name()));
     }
     if (change.user() != null) {
-      users.add(change.user());
-      users.sort(Comparator.comparing(User::name));
+      int at = positionOfUser(change.user().name());
+      users.add(at < 0 ? ~at : at + 1, change.user());
       requireTeams(List.of(change.user().team()));
       change.user().roles().forEach(this::existingRole);
     }

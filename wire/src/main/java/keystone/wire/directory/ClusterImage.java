@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogUpdate;
 import keystone.model.io.Level;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
@@ -137,28 +138,27 @@ public record ClusterImage(
 
   /** What takes the image of any version from the given one on to this one. */
   public ImageDelta since(long baseVersion) {
-    return since(baseVersion, nodes, placements, true, true);
+    CatalogUpdate whole = catalog.version() > baseVersion ? new CatalogUpdate.Whole(catalog) : null;
+    return since(baseVersion, nodes, placements, true, whole);
   }
 
   /**
-   * The same, for a caller that knows which nodes and placements can have changed, and whether the
-   * proxies and the catalog's names have.
+   * The same, for a caller that knows which nodes and placements can have changed, whether the
+   * proxies have, and how the catalog has.
    */
   public ImageDelta since(
       long baseVersion,
       Collection<NodeInfo> someNodes,
       Collection<Placement> somePlacements,
       boolean withProxies,
-      boolean withNames) {
-    Catalog sent = withNames ? catalog : catalog.withNamesOf(Catalog.EMPTY);
+      @Nullable CatalogUpdate update) {
     return new ImageDelta(
         baseVersion,
         version,
         clusterId,
         someNodes.stream().filter(node -> node.changedAt() > baseVersion).toList(),
         somePlacements.stream().filter(placement -> placement.changedAt() > baseVersion).toList(),
-        catalog.version() > baseVersion ? sent : null,
-        !withNames,
+        update,
         withProxies ? knownProxies : null,
         expiredSessions,
         ownerRecord,
@@ -185,14 +185,13 @@ public record ClusterImage(
     if (delta == null || delta.version() <= version || delta.baseVersion() > version) {
       return this;
     }
-    Catalog sent = delta.catalog();
-    Catalog changed = sent != null && delta.keepsNames() ? sent.withNamesOf(catalog) : sent;
+    Catalog changed = delta.catalog() == null ? catalog : delta.catalog().applyTo(catalog);
     return new ClusterImage(
         delta.version(),
         delta.clusterId(),
         ChunkedList.overlay(nodes, delta.nodes(), NodeInfo::id),
         ChunkedList.overlay(placements, delta.placements(), Placement::partition),
-        changed == null || changed.version() == catalog.version() ? catalog : changed,
+        changed.version() == catalog.version() ? catalog : changed,
         Objects.requireNonNullElse(delta.proxies(), knownProxies),
         delta.expiredSessions(),
         delta.ownerRecord(),

@@ -1,7 +1,7 @@
 package keystone.wire.directory;
 
 import java.util.List;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogUpdate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * Everything in a {@link ClusterImage} that changed after a base version, with its latest value.
  * The directory derives it from the image alone, so it keeps no history for clients that fall
  * behind.
- *
- * @param keepsNames the catalog lacks its names, users and teams, which have not changed
  */
 public record ImageDelta(
     long baseVersion,
@@ -20,8 +18,7 @@ public record ImageDelta(
     long clusterId,
     List<NodeInfo> nodes,
     List<Placement> placements,
-    @Nullable Catalog catalog,
-    boolean keepsNames,
+    @Nullable CatalogUpdate catalog,
     @Nullable List<KnownProxy> proxies,
     List<Long> expiredSessions,
     OwnerRecord ownerRecord,
@@ -33,12 +30,6 @@ public record ImageDelta(
    * maintenance, and 5 the recent commits and history.
    */
   public static final int FORMAT = 5;
-
-  private enum CatalogSent {
-    NONE,
-    WHOLE,
-    WITHOUT_NAMES
-  }
 
   /** Reads one that a message carries ready encoded. No bytes mean no delta. */
   public static @Nullable ImageDelta decode(byte[] bytes) {
@@ -68,8 +59,7 @@ public record ImageDelta(
     long clusterId = in.readLong();
     List<NodeInfo> nodes = in.readList(from -> NodeInfo.read(from, format));
     List<Placement> placements = in.readList(Placement::read);
-    CatalogSent sent = in.readEnum(CatalogSent.values());
-    Catalog catalog = sent == CatalogSent.NONE ? null : Catalog.read(in);
+    CatalogUpdate catalog = CatalogUpdate.read(in);
     List<KnownProxy> proxies =
         in.readOptional(from -> from.readList(one -> KnownProxy.read(one, format)));
     List<Long> expiredSessions = in.readList(ByteReader::readVarLong);
@@ -82,7 +72,6 @@ public record ImageDelta(
         nodes,
         placements,
         catalog,
-        sent == CatalogSent.WITHOUT_NAMES,
         proxies,
         expiredSessions,
         ownerRecord,
@@ -96,12 +85,7 @@ public record ImageDelta(
     out.writeLong(clusterId);
     out.writeList(nodes, NodeInfo::write);
     out.writeList(placements, Placement::write);
-    if (catalog == null) {
-      out.writeEnum(CatalogSent.NONE);
-    } else {
-      out.writeEnum(keepsNames ? CatalogSent.WITHOUT_NAMES : CatalogSent.WHOLE);
-      catalog.write(out);
-    }
+    CatalogUpdate.write(catalog, out);
     out.writeOptional(proxies, (known, to) -> to.writeList(known, KnownProxy::write));
     out.writeList(expiredSessions, (session, to) -> to.writeVarLong(session));
     ownerRecord.write(out);

@@ -2,7 +2,7 @@ package keystone.wire.history;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CatalogUpdate;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.io.ByteReader;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextId above every id that had been given out
  * @param previous the name of the header that ends where this begins, or nothing at the archive's
  *     start
- * @param catalog that at its end, if it has changed since its beginning
+ * @param catalog how it has changed since its beginning, if it has
  * @param files in an order in which each partition's versions rise
  * @param links empty unless the change feed was on before it
  * @param cutoffs from its beginning on, if the change feed is on. Release 0.3.0 neither wrote nor
@@ -29,7 +29,7 @@ public record Epoch(
     long timeMillis,
     long nextId,
     String previous,
-    @Nullable Catalog catalog,
+    @Nullable CatalogUpdate catalog,
     List<ChangeFileRef> files,
     EpochLinks links,
     CutoffLog cutoffs) {
@@ -44,7 +44,7 @@ public record Epoch(
         in.readLong(),
         in.readVarLong(),
         in.readString(),
-        in.readOptional(Catalog::read),
+        CatalogUpdate.read(in),
         in.readList(ChangeFileRef::read),
         // Format 1 ends here.
         in.remaining() == 0 ? EpochLinks.NONE : EpochLinks.read(in),
@@ -71,7 +71,7 @@ public record Epoch(
           out.writeLong(timeMillis);
           out.writeVarLong(nextId);
           out.writeString(previous);
-          out.writeOptional(catalog, Catalog::write);
+          CatalogUpdate.write(catalog, out);
           out.writeList(files, ChangeFileRef::write);
           links.write(out);
           cutoffs.write(out);
