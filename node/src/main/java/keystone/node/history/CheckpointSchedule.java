@@ -1,8 +1,10 @@
 package keystone.node.history;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
@@ -11,7 +13,7 @@ import keystone.wire.settings.ClusterSettings;
 
 /** Decides when checkpoints are taken and dropped (K4, K9). */
 record CheckpointSchedule(ClusterSettings settings) {
-  /** More than the schedule needs, unless clocks are wrong. */
+  /** More than the schedule needs, unless clocks are wrong or the settings have changed. */
   private static final int MAX_SCHEDULED = 12;
 
   /** The commands that are due. */
@@ -27,6 +29,11 @@ record CheckpointSchedule(ClusterSettings settings) {
     state.listed().stream()
         .filter(each -> isOver(each, state.scheduled(), time))
         .forEach(each -> due.add(new HistoryCommand.Drop(each.version(), each.name())));
+    surplus(
+            state.scheduled().stream()
+                .filter(each -> !isOver(each, state.scheduled(), time))
+                .toList())
+        .ifPresent(each -> due.add(new HistoryCommand.Drop(each.version(), each.name())));
     if (!state.inheritance().released()
         && time.certainSeconds() - state.inheritance().sinceSeconds() >= maxKeepSeconds) {
       due.add(new HistoryCommand.Release());
@@ -60,27 +67,38 @@ record CheckpointSchedule(ClusterSettings settings) {
                 last == null ? 0 : last.version(), settings.lifetime().toSeconds(), prompt));
   }
 
-  /** However old it is, a scheduled one stays until a later one is ready. */
+  /**
+   * The span of history begins at a scheduled one until a later one is ready, and a whole span old.
+   * Its own age and life say nothing of that.
+   */
   private boolean isOver(Checkpoint checkpoint, List<Checkpoint> scheduled, ClusterTime time) {
-    long certainAgeSeconds = time.certainSeconds() - checkpoint.takenSeconds();
     if (!checkpoint.isScheduled()) {
-      return certainAgeSeconds
+      return time.certainSeconds() - checkpoint.takenSeconds()
           >= Math.min(checkpoint.keepSeconds(), settings.maxKeep().toSeconds());
     }
-    List<Checkpoint> later =
-        scheduled.stream()
-            .filter(other -> other.isReady() && other.version() > checkpoint.version())
-            .toList();
-    if (settings.history().isZero() || later.size() >= MAX_SCHEDULED) {
-      return true;
+    return settings.history().isZero()
+        || scheduled.stream()
+            .filter(later -> later.isReady() && later.version() > checkpoint.version())
+            .anyMatch(later ->
+                time.certainSeconds() - later.takenSeconds() > settings.history().toSeconds());
+  }
+
+  /**
+   * Of too many, the one whose neighbours are closest. The archive leads past it from the one
+   * before, so no time is lost. A prompt one may follow a gap.
+   */
+  private static Optional<Checkpoint> surplus(List<Checkpoint> scheduled) {
+    List<Checkpoint> ready = scheduled.stream().filter(Checkpoint::isReady).toList();
+    if (ready.size() <= MAX_SCHEDULED) {
+      return Optional.empty();
     }
-    if (later.isEmpty() || certainAgeSeconds < settings.lifetime().toSeconds()) {
-      return false;
-    }
-    // One from when the history was longer is further from the next, and still begins the span.
-    return certainAgeSeconds >= checkpoint.keepSeconds()
-        || time.certainSeconds() - later.getFirst().takenSeconds()
-            >= settings.history().toSeconds();
+    return ready.stream()
+        .gather(Gatherers.windowSliding(3))
+        .filter(three -> !three.get(1).prompt())
+        .min(
+            Comparator.comparingLong(three ->
+                Math.abs(three.getLast().takenSeconds() - three.getFirst().takenSeconds())))
+        .map(three -> three.get(1));
   }
 
   /** A stamp from a clock that was ahead must not put anything off for as long. */
