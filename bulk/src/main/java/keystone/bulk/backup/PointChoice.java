@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an operator wants restored from a bucket's history.
  *
- * @param time the last point at or before it is meant, unless a checkpoint is named
+ * @param time the state at it is meant, unless a checkpoint is named
  * @param cluster null if the bucket should have only one that fits
  */
 public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable Long cluster) {
@@ -92,6 +92,9 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
           "the bucket may hold backups of several copies of the cluster. Choose one with --to-checkpoint, or by its time. The latest of each are of "
               + sides
               + ".");
+    }
+    if (checkpoint == null && !isLatest()) {
+      history.requireStateAt(time, latest);
     }
     return latest;
   }

@@ -65,6 +65,18 @@ final class PointChoiceTest {
   }
 
   @Test
+  void aTimeInAHoleOrLongAfterTheEndIsRefusedWithTheTimesThatThereAre() {
+    checkpoint(ORIGINAL, 600, 60_000);
+
+    assertThatThrownBy(() -> find(Instant.ofEpochMilli(1_001), ORIGINAL.clusterId()))
+        .hasMessageContaining("between 1970-01-01T00:00:01Z and 1970-01-01T00:01:00Z");
+    assertThatThrownBy(() -> find(Instant.ofEpochMilli(70_000), ORIGINAL.clusterId()))
+        .hasMessageContaining("ends at 1970-01-01T00:01:00Z");
+    assertThat(find(Instant.ofEpochMilli(1_000), ORIGINAL.clusterId())).isEqualTo(500);
+    assertThat(find(Instant.ofEpochMilli(61_000), ORIGINAL.clusterId())).isEqualTo(600);
+  }
+
+  @Test
   void anUnrelatedClusterIsNotTakenForOneThatLacksTheTimeOrTheName() {
     HistoryLayout present = new HistoryLayout(0xc, 0);
     checkpoint(present, "other", 30, 9_000);

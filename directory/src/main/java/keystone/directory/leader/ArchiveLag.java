@@ -73,6 +73,11 @@ public final class ArchiveLag {
     return copies.values().stream().map(Copy::status).toList();
   }
 
+  /** For how long this member has known of the oldest change that the archive lacks. */
+  Duration ofArchive() {
+    return unarchived.age();
+  }
+
   /** What operators are told of an archive that is a minute behind. */
   Optional<String> stalled() {
     Duration behind = unarchived.age();

@@ -8,6 +8,7 @@ import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.CutoffLog;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
+import keystone.wire.history.Dating;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryRequest;
@@ -20,19 +21,26 @@ final class HistoryService {
   private final Rounds rounds;
   private final Deltas deltas;
   private final ClusterClock clock;
+  private final ArchiveLag lag;
   private final Supplier<List<Integer>> lostPartitions;
+
+  /** The last change before this office. This member may have been down when it was made. */
+  private final long inheritedChange;
 
   HistoryService(
       DirectoryState state,
       Rounds rounds,
       Deltas deltas,
       ClusterClock clock,
+      ArchiveLag lag,
       Supplier<List<Integer>> lostPartitions) {
     this.lostPartitions = lostPartitions;
     this.state = state;
     this.rounds = rounds;
     this.deltas = deltas;
     this.clock = clock;
+    this.lag = lag;
+    inheritedChange = state.changedAt();
   }
 
   void receive(Peer from, HistoryRequest request) {
@@ -61,7 +69,7 @@ final class HistoryService {
         request.id(),
         state.version(),
         state.changedAt(),
-        clock.dating(),
+        dating(),
         clock.time(),
         state.nextId(),
         state.history().state(),
@@ -71,5 +79,14 @@ final class HistoryService {
         routes ? lostPartitions.get() : List.of(),
         routes ? state.cutoffs() : CutoffLog.EMPTY,
         state.followers());
+  }
+
+  /** An epoch that ends now is in doubt for as long as the archive has been held up (A16). */
+  private Dating dating() {
+    Dating now = clock.dating();
+    return now.ofWritesSince(
+        state.history().bounds(state.version()).frontier() < inheritedChange
+            ? state.history().state().archivedAtMillis()
+            : now.millis() - lag.ofArchive().toMillis());
   }
 }

@@ -13,11 +13,12 @@ import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
 import keystone.store.history.StoredHistory;
 import keystone.wire.history.HistoryReply;
+import keystone.wire.history.ShardOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which point a time chooses, if some clocks were an hour ahead of the others (A14). */
+/** Which point a time chooses, if clocks disagreed (A14) or the archive was held up (A16). */
 final class RestoreTimeTest extends RebuildFixture {
   private static final Duration STEP = Duration.ofHours(1);
 
@@ -65,6 +66,45 @@ final class RestoreTimeTest extends RebuildFixture {
     Instant asked = now();
     long last = writeAndArchive("Last");
     assertThat(versionAt(asked)).isBetween(later, last - 1);
+  }
+
+  @Test
+  void aTimeWithinAStopOfTheArchiveIsRefusedAndAnIdleOneIsNot() {
+    long before = writeAndArchive("Before");
+    simulation.runFor(Duration.ofSeconds(20));
+    Instant idle = now();
+    simulation.runFor(Duration.ofSeconds(1));
+    isLost = (_, sent) -> sent instanceof ShardOrder;
+    run("CREATE (:Held)");
+    long held = look().changedAt();
+    simulation.runFor(Duration.ofSeconds(2));
+    run("CREATE (:Later)");
+    simulation.runFor(Duration.ofSeconds(10));
+    Instant asked = now();
+    run("CREATE (:After)");
+    simulation.runFor(Duration.ofSeconds(20));
+    isLost = (_, _) -> false;
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(look().archiveLacks(Long.MAX_VALUE)).isFalse();
+    assertThatThrownBy(() -> versionAt(asked)).hasMessageContaining("held up");
+    assertThat(versionAt(idle)).isBetween(before, held - 1);
+  }
+
+  /** No member has timed the write. */
+  @Test
+  void aTimeAtWhichTheClusterWasDownWithAnUnarchivedWriteIsRefused() {
+    var _ = writeAndArchive("Before");
+    isLost = (_, sent) -> sent instanceof ShardOrder;
+    run("CREATE (:Held)");
+    cluster.machines().forEach(Machine::kill);
+    isLost = (_, _) -> false;
+    simulation.runFor(Duration.ofSeconds(30));
+    Instant asked = now();
+    cluster.machines().forEach(Machine::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThatThrownBy(() -> versionAt(asked)).hasMessageContaining("held up");
   }
 
   /** Returns a version that has the write, and none that follows. */

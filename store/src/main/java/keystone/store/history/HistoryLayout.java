@@ -1,5 +1,6 @@
 package keystone.store.history;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,6 +60,21 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
       BlobInfo object, HistoryLayout layout, long through, long after, Dating dating) {
     public long timeMillis() {
       return dating.millis();
+    }
+
+    Instant time() {
+      return Instant.ofEpochMilli(dating.millis());
+    }
+
+    /** Whether it is a header, of an entry that is either that or a description. */
+    boolean isEpoch() {
+      return !isDescription(object.name());
+    }
+
+    boolean isAfter(RestorePoint point) {
+      return layout.equals(point.layout())
+          ? through > point.version()
+          : layout.ownerEpoch > point.layout().ownerEpoch;
     }
 
     /** Copies of a cluster repeat its versions, in other owner epochs or at other times. */

@@ -90,13 +90,13 @@ public final class StoredHistory {
   /** The time of the latest checkpoint in each of a cluster's owner epochs. */
   public List<Instant> latestOfEachOwnerEpoch(long cluster) {
     Map<Integer, Instant> latest = new TreeMap<>();
-    checkpointsOf(cluster).forEach(entry -> latest.put(entry.layout().ownerEpoch(), timeOf(entry)));
+    checkpointsOf(cluster).forEach(entry -> latest.put(entry.layout().ownerEpoch(), entry.time()));
     return List.copyOf(latest.values());
   }
 
   public Span span(long cluster) {
     List<Entry> points = points(cluster);
-    return new Span(cluster, timeOf(points.getFirst()), timeOf(points.getLast()));
+    return new Span(cluster, points.getFirst().time(), points.getLast().time());
   }
 
   /** A cluster, and all that restores in place have joined it to in this bucket (K8). */
@@ -193,40 +193,16 @@ public final class StoredHistory {
   }
 
   /**
-   * The last point at or before a time. It throws if the bucket lacks an epoch on the way there, or
-   * if the cluster's clocks disagreed on which point that is.
+   * The last point at or before a time, however much earlier. It throws if the bucket lacks an
+   * epoch on the way there, or if a later point may be that of the time.
    */
   public Optional<RestorePoint> at(long cluster, Instant time) {
-    List<Entry> points = points(cluster);
-    Optional<Entry> last =
-        points.reversed().stream()
-            .filter(point -> !timeOf(point).isAfter(time))
-            // A point's own time means it, although a later owner epoch may have begun before.
-            .max(Comparator.comparing(point -> timeOf(point).equals(time)));
-    last.filter(point -> !timeOf(point).equals(time))
-        .ifPresent(point ->
-            requireNoDoubt(point, points.subList(points.indexOf(point) + 1, points.size()), time));
-    return last.map(this::reach);
+    return new Timeline(points(cluster)).lastUntil(time).map(this::reach);
   }
 
-  /** The first later epoch that is surely after the time shows that the rest are too (A14). */
-  private static void requireNoDoubt(Entry certain, List<Entry> later, Instant time) {
-    List<Entry> doubtful =
-        later.stream()
-            .filter(point -> !HistoryLayout.isDescription(point.object().name()))
-            .takeWhile(
-                epoch -> !Instant.ofEpochMilli(epoch.dating().earliestMillis()).isAfter(time))
-            .toList();
-    if (!doubtful.isEmpty()) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT,
-          "the cluster's clocks disagreed at %s. By those that were ahead, the last point until then is the one dated %s, and it holds no later write. By the others it is the one dated %s. Give one of those two times"
-              .formatted(time, timeOf(certain), timeOf(doubtful.getLast())));
-    }
-  }
-
-  private static Instant timeOf(Entry point) {
-    return Instant.ofEpochMilli(point.timeMillis());
+  /** Throws unless the bucket shows that what {@link #at} gave is the state at that time (A16). */
+  public void requireStateAt(Instant time, RestorePoint point) {
+    new Timeline(points(point.layout().clusterId())).requireStateAt(time, point);
   }
 
   /**
@@ -332,7 +308,7 @@ public final class StoredHistory {
       try {
         description = describe(bases.get(at));
       } catch (FormatException e) {
-        if (at == 0 || HistoryLayout.isDescription(end.object().name())) {
+        if (at == 0 || !end.isEpoch()) {
           throw e;
         }
         passedOver.add(String.valueOf(e.getMessage()));
@@ -359,7 +335,7 @@ public final class StoredHistory {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "the bucket lacks the archive from just before %s, so only a time before that gap can be restored, such as the checkpoint of %s"
-              .formatted(timeOf(chain.getLast()), timeOf(base)));
+              .formatted(chain.getLast().time(), base.time()));
     }
     RestorePoint.Builder point = new RestorePoint.Builder(base.layout(), description);
     ReadAhead.forEach(

@@ -21,6 +21,11 @@ public record EpochLinks(long number, List<Link> earlier) {
     public int sizeBytes() {
       return Integer.parseInt(header.substring(header.lastIndexOf('.') + 1));
     }
+
+    /** Its date is the name's fourth field. */
+    public long timeMillis() {
+      return Long.parseLong(header.substring(header.lastIndexOf('/')).split("-", -1)[3]);
+    }
   }
 
   /** Those of the next epoch, given the link to this one. */

@@ -86,6 +86,17 @@ public record HistoryState(
     return checkpoints.stream().anyMatch(Checkpoint::isScheduled);
   }
 
+  /** A date at which the archive had every write so far, or 0. */
+  public long archivedAtMillis() {
+    return archive.header.isEmpty()
+        ? checkpoints.stream()
+            .filter(each -> each.version() <= archive.frontier)
+            .mapToLong(Checkpoint::timeMillis)
+            .max()
+            .orElse(0)
+        : archive.latest().timeMillis();
+  }
+
   /** Whether an epoch that ends there has writes which a rebuild has since taken back (Q10). */
   public boolean isTakenBack(long through) {
     return archive.frontier < through && through < rebuiltAt;
