@@ -22,6 +22,7 @@ import keystone.bulk.Progress;
 import keystone.bulk.backup.Follower;
 import keystone.bulk.backup.HistoryRestore;
 import keystone.bulk.backup.PointChoice;
+import keystone.model.io.Level;
 import keystone.store.history.RestorePoint;
 import keystone.wire.directory.FollowerStatus;
 import org.junit.jupiter.api.Test;
@@ -427,7 +428,7 @@ final class FollowerTest {
 
   @Test
   void aClusterAtAnEarlierLevelIsRefused() {
-    Site old = Site.ofLastRelease(estate, 2, newBucket());
+    Site old = Site.ofLevel(Level.SECOND, estate, 2, newBucket());
 
     requireRefusal(copy, () -> old.follow(copy), "admin finalize");
   }

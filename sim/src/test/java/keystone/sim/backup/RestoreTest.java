@@ -28,6 +28,7 @@ import keystone.model.access.AccessPolicy;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Unique;
+import keystone.model.io.Level;
 import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.StoredHistory;
@@ -145,9 +146,9 @@ final class RestoreTest {
       strings = {"CREATE (:Person {name: 'Stray'})", "CREATE INDEX FOR (p:Person) ON (p.name)"})
   void butNotOnceAClusterOfTheSecondLevelHasBeenChanged(String change) {
     MemoryBlobStore older = new MemoryBlobStore(Runnable::run);
-    Site first = Site.ofLastRelease(estate, 3, older);
+    Site first = Site.ofLevel(Level.SECOND, estate, 3, older);
     first.run("CREATE (:Person {name: 'Ada'})");
-    Site next = Site.ofLastRelease(estate, 4, older);
+    Site next = Site.ofLevel(Level.SECOND, estate, 4, older);
     awaitArchive();
     PointChoice point = new PointChoice(Instant.MAX, null, first.id());
     assertThatThrownBy(

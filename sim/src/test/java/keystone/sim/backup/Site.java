@@ -44,6 +44,8 @@ import keystone.directory.client.AdminClient;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.node.history.Rebuild;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
@@ -56,7 +58,6 @@ import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
-import keystone.sim.fault.Fault;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.store.StoreSettings;
@@ -83,6 +84,7 @@ final class Site {
 
   final MemoryBlobStore bucket;
   private final Estate estate;
+  private final Levels build;
   private final Simulation simulation;
   private final Observer observer = Observer.withoutChecks();
   private final List<Statements> proxies = new ArrayList<>();
@@ -96,35 +98,33 @@ final class Site {
   }
 
   Site(Estate estate, long seed, MemoryBlobStore bucket, HistorySettings history) {
-    this(estate, seed, bucket, history, List.of());
+    this(estate, seed, bucket, history, Levels.OF_THIS_BUILD);
   }
 
   private Site(
-      Estate estate,
-      long seed,
-      MemoryBlobStore bucket,
-      HistorySettings history,
-      List<Fault> faults) {
+      Estate estate, long seed, MemoryBlobStore bucket, HistorySettings history, Levels build) {
+    this.build = build;
     this.estate = estate;
     this.bucket = bucket;
     simulation = estate.newSimulation(seed);
     cluster =
         new SimCluster(
             simulation,
-            new Scenario(3, 0, PARTITIONS, 1, false, faults),
+            new Scenario(3, 0, PARTITIONS, 1, false, List.of()),
             SETTINGS.with(history),
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.useBucket(bucket);
-    watcher = simulation.newProcess("watcher");
+    watcher = simulation.newProcess("watcher", build);
     directory = new HistoryClient(watcher, watcher, cluster.directoryAddresses(), () -> 0);
-    cluster.machines().forEach(Machine::start);
+    cluster.machines().forEach(machine -> machine.restartAs(build));
     until(this::isWhole);
   }
 
   /** One whose upgrade never begins. */
-  static Site ofLastRelease(Estate estate, long seed, MemoryBlobStore bucket) {
-    return new Site(estate, seed, bucket, SETTINGS.history(), List.of(Fault.UPGRADE));
+  static Site ofLevel(Level level, Estate estate, long seed, MemoryBlobStore bucket) {
+    Levels build = new Levels(level.number(), level.number());
+    return new Site(estate, seed, bucket, SETTINGS.history(), build);
   }
 
   long id() {
@@ -462,7 +462,7 @@ final class Site {
   }
 
   <T> T command(Function<ClusterSession, T> work) {
-    SimProcess process = simulation.newProcess("command-" + commands++);
+    SimProcess process = simulation.newProcess("command-" + commands++, build);
     Loop loop = estate.shared(process);
     try {
       return estate.command(() -> {

@@ -11,7 +11,6 @@ import keystone.model.io.Levels;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.sim.cluster.Machine;
-import keystone.sim.cluster.SimCluster;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.wire.directory.AdminCommand;
@@ -134,7 +133,8 @@ final class ClusterSettingsTest {
   private static void restart(CalmCluster calm, Machine node, SettingsChoice choice) {
     calm.cluster.setHistoryFlags(HistorySettings.of(choice));
     int incarnation = calm.cluster.incarnation(node);
-    node.restartAs(SimCluster.NEW_BUILD);
+    int level = calm.image().level();
+    node.restartAs(new Levels(level, Math.min(level + 1, Level.NEWEST)));
     calm.runUntil(() -> calm.cluster.isRepairedSince(node, incarnation));
   }
 
