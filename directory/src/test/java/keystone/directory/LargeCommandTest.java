@@ -135,7 +135,7 @@ final class LargeCommandTest {
     session.commit(
         new TransactionId(session.latest().session(), 1),
         cluster.image().catalog().fenceVersion(),
-        null,
+        List.of(),
         outcomes::add);
     cluster.runMillis(1_000);
 

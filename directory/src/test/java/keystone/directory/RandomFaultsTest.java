@@ -146,7 +146,7 @@ final class RandomFaultsTest {
       session.commit(
           id,
           0,
-          null,
+          List.of(),
           outcome -> {
             record(id, outcome, read.version());
             loop.schedule(

@@ -54,7 +54,7 @@ final class SessionTest {
   void aCommitWhoseRepliesAreLostKeepsItsFirstVersion() {
     cluster.simulation.network().setTap((_, to, _) -> !to.equals("writer"));
     List<CommitOutcome> outcomes = new ArrayList<>();
-    writer.commit(first, 0, null, outcomes::add);
+    writer.commit(first, 0, List.of(), outcomes::add);
     cluster.runMillis(20);
     long version = read(reader).commitVersion(first);
     cluster.runMillis(300);
@@ -83,8 +83,8 @@ final class SessionTest {
     Certificate writes = new Certificate(1, version, false, new long[0], key);
     Certificate reads = new Certificate(2, version, false, key, new long[0]);
 
-    CommitOutcome ofWriter = cluster.ask(done -> writer.commit(first, 0, writes, done));
-    CommitOutcome ofReader = cluster.ask(done -> writer.commit(second, 0, reads, done));
+    CommitOutcome ofWriter = cluster.ask(done -> writer.commit(first, 0, List.of(writes), done));
+    CommitOutcome ofReader = cluster.ask(done -> writer.commit(second, 0, List.of(reads), done));
 
     assertThat(ofWriter).isInstanceOf(CommitOutcome.Committed.class);
     assertThat(ofReader).isEqualTo(CommitOutcome.Aborted.NOT_CERTIFIED);
@@ -139,11 +139,11 @@ final class SessionTest {
   void aProxyThatWasCutOffLearnsWhatBecameOfEachCommit() {
     List<CommitOutcome> outcomes = new ArrayList<>();
     cluster.simulation.network().setTap((_, to, _) -> !to.equals("writer"));
-    writer.commit(first, 0, null, outcomes::add);
+    writer.commit(first, 0, List.of(), outcomes::add);
     cluster.runMillis(20);
     long version = read(reader).commitVersion(first);
     cluster.simulation.network().setTap((from, _, _) -> !from.equals("writer"));
-    writer.commit(new TransactionId(first.session(), 2), 0, null, outcomes::add);
+    writer.commit(new TransactionId(first.session(), 2), 0, List.of(), outcomes::add);
     cluster.runMillis(10_000);
     cluster.simulation.network().setTap((_, _, _) -> true);
 
@@ -270,7 +270,7 @@ final class SessionTest {
   }
 
   private CommitOutcome commit(TransactionId id, long fenceVersion) {
-    return cluster.ask(done -> writer.commit(id, fenceVersion, null, done));
+    return cluster.ask(done -> writer.commit(id, fenceVersion, List.of(), done));
   }
 
   private long committed(TransactionId id) {

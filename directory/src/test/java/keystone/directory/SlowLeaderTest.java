@@ -318,7 +318,7 @@ final class SlowLeaderTest {
     session.commit(
         id,
         0,
-        null,
+        List.of(),
         outcome -> {
           acknowledged = Math.max(acknowledged, ((CommitOutcome.Committed) outcome).version());
           commitNanos.add(proxy.nowNanos() - start);

@@ -98,7 +98,7 @@ final class TickGapTest {
       TransactionId id = new TransactionId(session.latest().session(), millis);
       unanswered++;
       process.execute(
-          () -> session.nextVersion(_ -> session.commit(id, 0, null, _ -> unanswered--)));
+          () -> session.nextVersion(_ -> session.commit(id, 0, List.of(), _ -> unanswered--)));
       cluster.runMillis(1);
     }
     cluster.runMillis(50);
@@ -120,7 +120,7 @@ final class TickGapTest {
         });
     List<CommitOutcome> outcomes = new ArrayList<>();
     TransactionId id = new TransactionId(session.latest().session(), 0);
-    cluster.process("busy").execute(() -> session.commit(id, 0, null, outcomes::add));
+    cluster.process("busy").execute(() -> session.commit(id, 0, List.of(), outcomes::add));
     cluster.runMillis(50);
 
     assertThat(outcomes).singleElement().isInstanceOf(CommitOutcome.Committed.class);
@@ -138,7 +138,7 @@ final class TickGapTest {
     TransactionId id = new TransactionId(session.latest().session(), 0);
     cluster
         .process("quiet")
-        .execute(() -> session.nextVersion(_ -> session.commit(id, 0, null, outcomes::add)));
+        .execute(() -> session.nextVersion(_ -> session.commit(id, 0, List.of(), outcomes::add)));
     cluster.runMillis(4);
 
     assertThat(outcomes).hasSize(1);
@@ -164,7 +164,7 @@ final class TickGapTest {
 
     for (int millis = 0; millis < 1000; millis++) {
       TransactionId id = new TransactionId(session.latest().session(), millis);
-      process.execute(() -> session.commit(id, 0, null, outcomes::add));
+      process.execute(() -> session.commit(id, 0, List.of(), outcomes::add));
       cluster.runMillis(1);
     }
     cluster.runMillis(50);

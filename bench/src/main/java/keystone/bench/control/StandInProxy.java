@@ -94,7 +94,7 @@ final class StandInProxy {
     while (!preparing.isEmpty() && preparing.peek().dueNanos - now <= 0) {
       Waiting write = preparing.remove();
       passOnPositions(write);
-      session.commit(write.id, 0, null, outcome -> decided(write, now, outcome));
+      session.commit(write.id, 0, List.of(), outcome -> decided(write, now, outcome));
     }
     while (!finishing.isEmpty() && finishing.peek().dueNanos - now <= 0) {
       Waiting write = finishing.remove();

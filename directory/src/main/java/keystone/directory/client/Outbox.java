@@ -40,7 +40,7 @@ final class Outbox {
       long tick,
       TransactionId id,
       long fenceVersion,
-      @Nullable Certificate certificate,
+      List<Certificate> certificates,
       Consumer<CommitOutcome> done,
       boolean abandoned) {}
 
@@ -95,9 +95,9 @@ final class Outbox {
       long tick,
       TransactionId id,
       long fenceVersion,
-      @Nullable Certificate certificate,
+      List<Certificate> certificates,
       Consumer<CommitOutcome> done) {
-    commits.add(new Commit(tick, id, fenceVersion, certificate, done, false));
+    commits.add(new Commit(tick, id, fenceVersion, certificates, done, false));
   }
 
   void addFinished(long tick, long sequence) {
@@ -133,7 +133,7 @@ final class Outbox {
       return;
     }
     commits.remove(commit);
-    commits.add(new Commit(tick, id, commit.fenceVersion, null, commit.done, true));
+    commits.add(new Commit(tick, id, commit.fenceVersion, List.of(), commit.done, true));
     for (Submitted submitted : commands) {
       if ((submitted.command instanceof SessionCommand.ChangeCatalog tied
               && id.equals(tied.writes()))
@@ -163,7 +163,9 @@ final class Outbox {
   long commandBytes() {
     long bytes = 0;
     for (Commit commit : commits) {
-      bytes += commit.certificate == null ? 0 : commit.certificate.sizeBytes();
+      for (Certificate certificate : commit.certificates) {
+        bytes += certificate.sizeBytes();
+      }
     }
     for (Submitted submitted : commands) {
       bytes += submitted.upload != null && submitted.upload.isDone() ? 0 : submitted.bytes;
@@ -236,9 +238,7 @@ final class Outbox {
   List<Certificate> certificates() {
     List<Certificate> all = new ArrayList<>(0);
     for (Commit commit : commits) {
-      if (commit.certificate != null) {
-        all.add(commit.certificate);
-      }
+      all.addAll(commit.certificates);
     }
     return all;
   }
@@ -324,7 +324,7 @@ final class Outbox {
     if (commit.fenceVersion != fenceVersion) {
       return CommitOutcome.Aborted.FENCE_CHANGED;
     }
-    return commit.certificate == null
+    return commit.certificates.isEmpty()
         ? CommitOutcome.Aborted.TOO_SLOW
         : CommitOutcome.Aborted.NOT_CERTIFIED;
   }

@@ -129,18 +129,18 @@ public final class ProxySession {
    * decides: a caller that tires of waiting must neither abort it nor report it finished, but
    * {@link #abandon} it.
    *
-   * @param certificate null unless it is serializable
+   * @param certificates none unless it is serializable
    */
   public void commit(
       TransactionId id,
       long fenceVersion,
-      @Nullable Certificate certificate,
+      List<Certificate> certificates,
       Consumer<CommitOutcome> done) {
     if (id.session() != ticks.session()) {
       loop.execute(() -> done.accept(CommitOutcome.Aborted.SESSION_EXPIRED));
       return;
     }
-    outbox().addCommit(ticks.work.next(), id, fenceVersion, certificate, done);
+    outbox().addCommit(ticks.work.next(), id, fenceVersion, certificates, done);
     ticks.work.plan();
   }
 

@@ -9,7 +9,7 @@ import keystone.directory.state.DirectoryState;
 import keystone.directory.state.SessionTable;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Unique;
+import keystone.model.catalog.ReadSchema;
 import keystone.wire.directory.Certificate;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
@@ -57,7 +57,8 @@ final class Certifier {
   void applied() {
     Catalog latest = state.image().catalog();
     if (latest.version() != catalog.version()) {
-      rekeyedAt = keyingOf(latest).equals(keyingOf(catalog)) ? rekeyedAt : state.version();
+      rekeyedAt =
+          ReadSchema.of(latest).equals(ReadSchema.of(catalog)) ? rekeyedAt : state.version();
       catalog = latest;
     }
   }
@@ -72,7 +73,10 @@ final class Certifier {
     for (Certificate certificate : certificates) {
       long fate = state.sessions().fate(new TransactionId(session, certificate.sequence()));
       // Refusing a repeat leaves the first decision as it is.
-      if (fate == SessionTable.OPEN && mayPassFence(certificate, work) && holds(certificate)) {
+      if (fate == SessionTable.OPEN
+          && !isLast(refused, certificate.sequence())
+          && mayPassFence(certificate, work)
+          && holds(certificate)) {
         for (long key : certificate.writes()) {
           writes.add(key);
           proposedKeys.addTo(key, 1);
@@ -90,6 +94,11 @@ final class Certifier {
       }
     });
     return refused.isEmpty() ? work : without(SequenceSet.of(refused.toLongArray()), work);
+  }
+
+  /** A commit may have two certificates in a row, of which the second has its writes (W54). */
+  private static boolean isLast(LongArrayList refused, long sequence) {
+    return !refused.isEmpty() && refused.getLong(refused.size() - 1) == sequence;
   }
 
   /** The writes of one that is sure to be declined would count against its own next try (C5). */
@@ -148,15 +157,5 @@ final class Certifier {
             ? new SessionCommand.Skip()
             : command);
     return new SessionWork(left, work.finished(), work.firstCommand(), commands);
-  }
-
-  /** A read of an unknown name asks no node, and keys and constraints decide where a read looks. */
-  private static List<Object> keyingOf(Catalog catalog) {
-    return List.of(
-        catalog.labels().names().size(),
-        catalog.types().names().size(),
-        catalog.properties().names().size(),
-        catalog.keys(),
-        catalog.uniques().stream().map(Unique::id).toList());
   }
 }

@@ -263,12 +263,33 @@ public final class Clearance {
     AuditedAccess audit = audited();
     ReadScope scope = new ReadScope(this, graph.catalog());
     scope.of(spec, input);
-    Read visible =
-        principal().readsAll
-            ? graph.storage().open(spec, input, guess)
-            : new ReadFilter(principal().graph(graph.catalog()).asFound(graph.namesFound()), graph)
-                .open(spec, input, guess);
+    Read visible = openAgain(graph, spec, input, guess);
     return audit == null ? visible : scope.withEnds(spec, input, visible);
+  }
+
+  /** Repeats a read that {@link #open} has noted, for a check that gives the user no rows. */
+  public Read openAgain(RawGraph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    return principal().readsAll
+        ? graph.storage().open(spec, input, guess)
+        : new ReadFilter(principal().graph(graph.catalog()).asFound(graph.namesFound()), graph)
+            .open(spec, input, guess);
+  }
+
+  /** Whether part of the graph is hidden from the user. */
+  public boolean isLimited() {
+    return !principal().readsAll;
+  }
+
+  /**
+   * Whether a write that the user cannot see could have a key in common with a read (W51).
+   *
+   * @param namesLabels whether the keys of properties name their labels and types
+   */
+  public boolean mayMeetHiddenWrites(
+      ReadSpec spec, ReadInput input, Catalog catalog, boolean namesLabels) {
+    return isLimited()
+        && ((spec.isScan() && !namesLabels)
+            || !principal().graph(catalog).showsAllAround(spec, input));
   }
 
   /**

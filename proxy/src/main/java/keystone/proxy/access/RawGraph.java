@@ -21,6 +21,11 @@ public record RawGraph(
     @Nullable Today today,
     Runnable checkpoint) {
 
+  /** The same graph, read through other storage. */
+  public RawGraph over(EntryTable.Reader other) {
+    return new RawGraph(catalog, other, namesFound, writes, today, checkpoint);
+  }
+
   /** Starts reads of the present. */
   public interface Today extends EntryTable.Reader {
     LaterEndings endings();

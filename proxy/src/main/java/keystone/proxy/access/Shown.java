@@ -61,6 +61,11 @@ record Shown(List<ReadableProperties> cases, boolean hidesSome, boolean byMarks)
     return !always(property) && cases.stream().noneMatch(readable -> readable.test(property));
   }
 
+  /** Whether every element shows, with its key and all its properties. */
+  boolean isWhole() {
+    return !hidesSome && alwaysWholeRows() && always(Filter.KEY);
+  }
+
   boolean alwaysWholeRows() {
     return cases.stream().allMatch(ReadableProperties::isWholeRow);
   }

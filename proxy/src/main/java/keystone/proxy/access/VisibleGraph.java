@@ -20,8 +20,10 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Filter;
+import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.query.graph.Visibility;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +133,17 @@ final class VisibleGraph implements Visibility {
     Shown[] all = {Shown.EMPTY};
     vertices.forEachLabel(label -> all[0] = label(label).or(all[0]));
     return all[0];
+  }
+
+  /** Whether nothing is hidden of the elements that a read names, whatever it tests or returns. */
+  boolean showsAllAround(ReadSpec spec, ReadInput input) {
+    return switch (spec) {
+      case ReadSpec.Fetch _ ->
+          !UniqueEntries.isEntry(input.vertices().label(0)) && labelsOf(input.vertices()).isWhole();
+      case ReadSpec.Scan scan -> label(scan.label()).isWhole();
+      case ReadSpec.Expand _, ReadSpec.EdgeScan _ ->
+          type(ReadSpec.ANY_LABEL).isWhole() && !label(ReadSpec.ANY_LABEL).hidesSome();
+    };
   }
 
   /** Those of which some vertex can show. */

@@ -92,7 +92,7 @@ public final class Attempt implements Graph {
     this.catalog = new AttemptCatalog(snapshot.catalog(), this::snapshot);
     this.memory = new AttemptMemory(services.memory(), lifeline);
     this.reads = new AttemptReads(services, lifeline, memory.account, catalog, inputs, snapshot);
-    this.tracked = new TrackedReads(this, caller, catalog, memory, reads);
+    this.tracked = new TrackedReads(this, services, caller, catalog, memory, reads);
     this.present =
         snapshot.isOfCheckpoint()
             ? new Present(
@@ -263,7 +263,7 @@ public final class Attempt implements Graph {
 
   @Override
   public Read open(ReadSpec spec, ReadInput input, Guess guess) {
-    return rights.open(raw(), spec, input, guess);
+    return tracked.openVisible(raw(), spec, input, guess);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.ReadSchema;
 import keystone.model.catalog.TimeProperty;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.cluster.Snapshot;
@@ -63,7 +64,9 @@ final class AttemptCatalog {
 
   /** Whether no statement could tell the two apart, except by its reads and its rights. */
   boolean looksLike(Catalog later) {
-    return hasSchemaOf(later) && knownWithoutReads(current).equals(knownWithoutReads(later));
+    return hasSchemaOf(later)
+        && ReadSchema.of(current).equals(ReadSchema.of(later))
+        && timesOf(current).equals(timesOf(later));
   }
 
   void moveTo(Catalog later) {
@@ -80,14 +83,8 @@ final class AttemptCatalog {
     return catalog.declaredIndexes().stream().map(Index::id).toList();
   }
 
-  /** For one, a statement does not ask storage about a name that the catalog lacks. */
-  private static List<Object> knownWithoutReads(Catalog catalog) {
-    return List.of(
-        catalog.labels().names(),
-        catalog.types().names(),
-        catalog.properties().names(),
-        catalog.timeProperties().stream().map(TimeProperty::withoutCutoffs).toList(),
-        catalog.uniques().stream().map(unique -> List.of(unique.id(), unique.state())).toList(),
-        catalog.idSecret());
+  /** Cutoffs are applied to each read as it is sent. */
+  private static List<TimeProperty> timesOf(Catalog catalog) {
+    return catalog.timeProperties().stream().map(TimeProperty::withoutCutoffs).toList();
   }
 }

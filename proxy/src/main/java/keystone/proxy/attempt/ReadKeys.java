@@ -39,16 +39,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a serializable attempt's reads into {@link ConflictKeys}: one at least of every write that
- * could change an answer (W51). The keys come of what was asked, so what rights hide counts too.
+ * could change an answer (W51). The keys come of what was asked, so hidden writes can meet them
+ * (W54).
  */
 final class ReadKeys {
   final KeySet keys = new KeySet();
   private final LongConsumer memory;
+  private final boolean namesLabels;
   private long chargedBytes;
 
-  /** Charges the memory for its keys, each time that a read begins. */
-  ReadKeys(LongConsumer memory) {
+  /**
+   * Charges the memory for its keys, each time that a read begins.
+   *
+   * @param namesLabels whether every writer's keys of properties name their labels and types
+   */
+  ReadKeys(LongConsumer memory, boolean namesLabels) {
     this.memory = memory;
+    this.namesLabels = namesLabels;
   }
 
   /** Notes a read, and then opens it. */
@@ -108,7 +115,7 @@ final class ReadKeys {
     if (sought == null || scan.type() == ANY_LABEL || isSearch(scan)) {
       keys.add(TYPE.of(scan.type()));
     } else {
-      noteValues(ADDED_WITH, sought);
+      noteValues(ADDED_WITH, scan.type(), sought);
       keys.add(REVISION.of(scan.type()));
     }
   }
@@ -134,9 +141,9 @@ final class ReadKeys {
       };
     }
     keys.add(DELETION.of(scan.label()));
-    scan.filters().forEach(filter -> keys.add(SET.of(filter.property())));
+    scan.filters().forEach(filter -> noteOfProperty(scan.label(), SET.of(filter.property())));
     for (int property : columns.properties()) {
-      keys.add(SET.of(property));
+      noteOfProperty(scan.label(), SET.of(property));
     }
     return read;
   }
@@ -146,26 +153,30 @@ final class ReadKeys {
     if (sought == null) {
       keys.add(CREATION.of(scan.label()));
     } else {
-      noteValues(CREATED_WITH, sought);
+      noteValues(CREATED_WITH, scan.label(), sought);
     }
     for (Filter filter : scan.filters()) {
       if (listsValues(filter)) {
-        noteValues(SET_TO, filter);
+        noteValues(SET_TO, scan.label(), filter);
       } else {
-        keys.add(SET.of(filter.property()));
+        noteOfProperty(scan.label(), SET.of(filter.property()));
       }
     }
     if (scan.limit().orderBy() >= 0) {
-      keys.add(SET.of(scan.limit().orderBy()));
+      noteOfProperty(scan.label(), SET.of(scan.limit().orderBy()));
     }
   }
 
-  private void noteValues(ConflictKeys event, Filter filter) {
+  private void noteValues(ConflictKeys event, int labelOrType, Filter filter) {
     for (Object value : Objects.requireNonNull(EqualValues.of(List.of(filter)))) {
       if (value != null && ValueHash.canHash(value)) {
-        keys.add(event.ofValue(filter.property(), value));
+        noteOfProperty(labelOrType, event.ofValue(filter.property(), value));
       }
     }
+  }
+
+  private void noteOfProperty(int labelOrType, long key) {
+    keys.add(ConflictKeys.within(namesLabels ? labelOrType : ANY_LABEL, key));
   }
 
   /** The test of equality that fewest new rows are likely to pass, if there is any. */

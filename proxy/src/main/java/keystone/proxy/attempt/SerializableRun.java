@@ -1,7 +1,6 @@
 package keystone.proxy.attempt;
 
 import java.util.List;
-import java.util.function.LongConsumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -14,10 +13,46 @@ import org.jspecify.annotations.Nullable;
 /** What a serializable attempt keeps for its certificate, and what it may not do (W53). */
 final class SerializableRun {
   final ReadKeys reads;
+
+  /** Whether keys of properties name their labels and types. */
+  final boolean namesLabels;
+
+  private final GraphServices services;
+  private final Caller caller;
+  private final AttemptMemory memory;
   private boolean hasAskedManagement;
 
-  SerializableRun(LongConsumer memory) {
-    reads = new ReadKeys(memory);
+  /** Null until a limited user has read. */
+  private @Nullable Recheck recheck;
+
+  SerializableRun(
+      GraphServices services, Caller caller, AttemptMemory memory, boolean namesLabels) {
+    this.services = services;
+    this.caller = caller;
+    this.memory = memory;
+    this.namesLabels = namesLabels;
+    this.reads = new ReadKeys(memory::charge, namesLabels);
+  }
+
+  /** For a limited user's reads. */
+  Recheck recheck() {
+    if (recheck == null) {
+      recheck = new Recheck(services, caller, memory, new ReadKeys(memory::charge, namesLabels));
+    }
+    return recheck;
+  }
+
+  /** Makes a {@link Recheck} if a hidden write could have the commit refused, and says whether. */
+  boolean recheckIfGuarded(Attempt attempt, boolean all) {
+    if (recheck == null || attempt.writes().isEmpty() || attempt.writes().isBlind()) {
+      return false;
+    }
+    Certification certification = recheck.certification(attempt.writes().changes(), reads.keys);
+    if (!certification.hasGuardedReads()) {
+      return false;
+    }
+    recheck.run(attempt.snapshot(), all, certification.element());
+    return true;
   }
 
   /** No key names what such a call reads, or what it changes. */
@@ -42,9 +77,12 @@ final class SerializableRun {
       throw refusal(
           "both write data and use the change feed, a projected graph or an administrative call, since those cannot be validated. Use two transactions");
     }
-    return attempt.writes().isBlind()
-        ? new Certification(changes)
-        : new Certification(changes, reads.keys);
+    if (attempt.writes().isBlind()) {
+      return new Certification(changes);
+    }
+    return recheck == null
+        ? new Certification(changes, reads.keys)
+        : recheck.certification(changes, reads.keys);
   }
 
   private static KeystoneException refusal(String what) {

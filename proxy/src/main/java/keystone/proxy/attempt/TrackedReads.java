@@ -3,10 +3,13 @@ package keystone.proxy.attempt;
 import java.util.List;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
+import keystone.model.io.Level;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.access.Clearance;
+import keystone.proxy.access.RawGraph;
 import keystone.proxy.commit.Certification;
+import keystone.proxy.retry.Conflict;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrackedReads {
   private final Attempt attempt;
+  private final GraphServices services;
+  private final Caller caller;
   private final Clearance rights;
   private final Lifeline lifeline;
   private final WriteSet writes;
@@ -35,11 +40,14 @@ public final class TrackedReads {
 
   TrackedReads(
       Attempt attempt,
+      GraphServices services,
       Caller caller,
       AttemptCatalog catalog,
       AttemptMemory memory,
       AttemptReads reads) {
     this.attempt = attempt;
+    this.services = services;
+    this.caller = caller;
     this.rights = caller.clearance();
     this.lifeline = caller.lifeline();
     this.writes = attempt.writes();
@@ -54,12 +62,24 @@ public final class TrackedReads {
 
   /** Call it before the first read. */
   public void makeSerializable() {
-    serializable = new SerializableRun(memory::charge);
+    serializable =
+        new SerializableRun(services, caller, memory, attempt.snapshot().image().has(Level.FOURTH));
   }
 
   /** What the directory must check before these changes commit, if anything (W50). */
   public @Nullable Certification certification(List<Change> changes) {
     return serializable == null ? null : serializable.of(attempt, changes);
+  }
+
+  /**
+   * Comes before each try to commit. If hidden writes could have that refused, it asks the reads
+   * concerned again, and returns true (W54).
+   *
+   * @param wasRefused whether an earlier try of this attempt was
+   * @throws Conflict if an answer has changed
+   */
+  public boolean recheck(boolean wasRefused) {
+    return serializable != null && serializable.recheckIfGuarded(attempt, wasRefused);
   }
 
   /** Whether it has read no edge and made no scan. */
@@ -117,17 +137,58 @@ public final class TrackedReads {
         && attempt.stagedVertices().isEmpty();
   }
 
+  /** Starts a read of what the user may see of a graph, whose storage is {@link #open}. */
+  Read openVisible(RawGraph graph, ReadSpec spec, ReadInput input, Guess guess) {
+    if (serializable == null
+        || !rights.mayMeetHiddenWrites(spec, input, graph.catalog(), serializable.namesLabels)) {
+      return rights.open(graph, spec, input, guess);
+    }
+    Recheck recheck = serializable.recheck();
+    RawGraph guarded =
+        graph.over((stored, given, hint) -> open(writes, stored, given, hint, recheck.keys));
+    int namesFound = graph.namesFound();
+    return recheck.guarded.note(
+        spec,
+        input,
+        (version, asked, given) -> version.visible(asked, given, namesFound),
+        writes.hasRelabelled() || showsOwnChanges(writes, spec, input),
+        rights.open(guarded, spec, input, guess));
+  }
+
   Read open(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {
+    if (serializable == null) {
+      return open(overlay, planned, input, guess, null);
+    }
+    Read read = open(overlay, planned, input, guess, serializable.reads);
+    return rights.isLimited()
+        ? serializable
+            .recheck()
+            .open
+            .note(
+                planned,
+                input,
+                Questions.Version::whole,
+                showsOwnChanges(overlay, planned, input),
+                read)
+        : read;
+  }
+
+  private Read open(
+      WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess, @Nullable ReadKeys keys) {
     lifeline.check();
     hasRead = true;
     if (joinsNewVertex(input)) {
       return Read.of(null);
     }
     hasReadOnlyRows &= planned instanceof ReadSpec.Fetch;
-    return serializable == null
+    return keys == null
         ? source.open(planned, input, overlay, guess)
-        : serializable.reads.note(
+        : keys.note(
             planned, input, catalog.current(), () -> source.open(planned, input, overlay, guess));
+  }
+
+  private static boolean showsOwnChanges(WriteSet overlay, ReadSpec spec, ReadInput input) {
+    return !overlay.visibleTo(spec, input.vertices()).isEmpty();
   }
 
   boolean hasAny() {

@@ -177,10 +177,10 @@ public final class DirectoryAccess {
   public void commit(
       TransactionId id,
       long fenceVersion,
-      @Nullable Certificate certificate,
+      List<Certificate> certificates,
       Consumer<CommitOutcome> done) {
     toHome.send(() ->
-        hub.session().commit(id, fenceVersion, certificate, outcome -> answer(done, outcome)));
+        hub.session().commit(id, fenceVersion, certificates, outcome -> answer(done, outcome)));
   }
 
   public void listValues(Listing written) {

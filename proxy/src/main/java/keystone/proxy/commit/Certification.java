@@ -36,6 +36,14 @@ public final class Certification {
   private final KeySet writes = new KeySet();
   private boolean isBlind = true;
 
+  /** Of the reads that a hidden write could meet (W54). */
+  private final KeySet guarded = new KeySet();
+
+  /** The version at which those were found unchanged, or 0. */
+  private long recheckedAt;
+
+  private boolean areAllRechecked;
+
   /** An empty one, to which a group adds those of its statements. */
   public Certification() {}
 
@@ -45,30 +53,78 @@ public final class Certification {
   }
 
   public Certification(List<Change> changes, KeySet read) {
+    this(changes, read, new KeySet(), 0, false);
+  }
+
+  /**
+   * For a limited user's.
+   *
+   * @param recheckedAt a later version at which the guarded reads have the same answers, or 0
+   * @param areAllRechecked whether the others have too
+   */
+  public Certification(
+      List<Change> changes,
+      KeySet read,
+      KeySet guarded,
+      long recheckedAt,
+      boolean areAllRechecked) {
     this(changes);
-    isBlind = false;
-    reads.addAll(read);
+    this.isBlind = false;
+    this.recheckedAt = recheckedAt;
+    this.areAllRechecked = areAllRechecked;
+    (areAllRechecked ? this.guarded : reads).addAll(read);
+    this.guarded.addAll(guarded);
     changes.forEach(this::dropHeldRead);
+  }
+
+  /** Whether a hidden write could have it refused. */
+  public boolean hasGuardedReads() {
+    return !guarded.fits(0);
   }
 
   /** Takes one of the same snapshot. */
   public void add(Certification other) {
     reads.addAll(other.reads);
+    guarded.addAll(other.guarded);
     writes.addAll(other.writes);
     isBlind &= other.isBlind;
   }
 
   /** Something that it both reads and writes, for which it and its likes had better queue. */
   public long element() {
-    boolean isNarrow = reads.fits(MOST_KEYS);
-    return (isNarrow ? reads.narrow : reads.wide)
+    long open = openElement();
+    return open == Conflict.NO_ELEMENT ? elementOf(guarded) : open;
+  }
+
+  /** The same, if no hidden write can contend for it. */
+  long openElement() {
+    return elementOf(reads);
+  }
+
+  private long elementOf(KeySet read) {
+    return (read.fits(MOST_KEYS) ? read.narrow : read.wide)
         .longStream()
         .filter(key -> writes.narrow.contains(key) || writes.wide.contains(key))
         .min()
         .orElse(Conflict.NO_ELEMENT);
   }
 
-  Certificate toCertificate(TransactionId id, long version) {
+  /** One for each version from which some of its reads are checked. The last has the writes. */
+  List<Certificate> toCertificates(TransactionId id, long version) {
+    long[] open = listed(reads);
+    long sequence = id.sequence();
+    if (!hasGuardedReads() && !areAllRechecked) {
+      return List.of(new Certificate(sequence, version, isBlind, open, written()));
+    }
+    Certificate last =
+        new Certificate(
+            sequence, Math.max(version, recheckedAt), false, listed(guarded), written());
+    return areAllRechecked
+        ? List.of(last)
+        : List.of(new Certificate(sequence, version, false, open, new long[0]), last);
+  }
+
+  private static long[] listed(KeySet reads) {
     LongArrayList read = new LongArrayList();
     if (!reads.fits(MOST_KEYS)) {
       read.addAll(reads.wide);
@@ -76,14 +132,17 @@ public final class Certification {
       read.addAll(reads.narrow);
       reads.wide.forEach(key -> read.add(BULK.of(key)));
     }
+    return read.toLongArray();
+  }
+
+  private long[] written() {
     LongArrayList written = new LongArrayList(writes.wide);
     if (writes.fits(MOST_KEYS)) {
       written.addAll(writes.narrow);
     } else {
       writes.wide.forEach(key -> written.add(BULK.of(key)));
     }
-    return new Certificate(
-        id.sequence(), version, isBlind, read.toLongArray(), written.toLongArray());
+    return written.toLongArray();
   }
 
   /** A hold keeps out every rival, from the snapshot to the commit. */
@@ -93,26 +152,31 @@ public final class Certification {
             || change instanceof Change.DeleteVertex
             || (change instanceof Change.PatchVertex patch && !patch.shared());
     if (holdsRow) {
-      reads.narrow.remove(ROW.of(change.vertex().hash()));
+      dropRead(ROW.of(change.vertex().hash()));
     }
     if (holdsRow || change instanceof Change.EdgeChange) {
-      reads.narrow.remove(EXISTENCE.of(change.vertex().hash()));
+      dropRead(EXISTENCE.of(change.vertex().hash()));
     }
+  }
+
+  private void dropRead(long key) {
+    reads.narrow.remove(key);
+    guarded.narrow.remove(key);
   }
 
   private void addWrite(Change change) {
     switch (change) {
       case Change.PutVertex(VertexId vertex, PropertyMap row) -> {
         addExistence(vertex, CREATION);
-        addValues(CREATED_WITH, row);
+        addValues(CREATED_WITH, vertex.label(), row);
       }
       case Change.DeleteVertex(VertexId vertex) -> addExistence(vertex, DELETION);
       case Change.PatchVertex(VertexId vertex, PropertyMap patch, _) -> {
         for (int i = 0; i < patch.size(); i++) {
           addRow(vertex);
-          writes.add(SET.of(patch.keyAt(i)));
+          addOfProperty(vertex.label(), SET.of(patch.keyAt(i)));
         }
-        addValues(SET_TO, patch);
+        addValues(SET_TO, vertex.label(), patch);
       }
       case Change.EdgeChange half -> addHalf(half);
       case Change.HoldPair _, Change.HoldName _, Change.Capture _ -> {}
@@ -146,19 +210,24 @@ public final class Certification {
       writes.addWide(TYPE.of(half.type()));
       writes.addWide(TYPE.of(ANY_LABEL));
       if (half instanceof Change.AddEdge added) {
-        addValues(ADDED_WITH, added.properties());
+        addValues(ADDED_WITH, half.type(), added.properties());
       } else {
         writes.add(REVISION.of(half.type()));
       }
     }
   }
 
-  private void addValues(ConflictKeys event, PropertyMap row) {
+  private void addValues(ConflictKeys event, int labelOrType, PropertyMap row) {
     for (int i = 0; i < row.size(); i++) {
       Object value = row.valueAt(i);
       if (value != null) {
-        writes.add(event.ofValue(row.keyAt(i), value));
+        addOfProperty(labelOrType, event.ofValue(row.keyAt(i), value));
       }
     }
+  }
+
+  private void addOfProperty(int labelOrType, long key) {
+    writes.add(ConflictKeys.within(labelOrType, key));
+    writes.add(ConflictKeys.within(ANY_LABEL, key));
   }
 }

@@ -46,8 +46,8 @@ public final class Commit {
   /** Whether it may be sent again after a change of the schema that does not concern it (C5). */
   boolean mayPassFences = true;
 
-  /** Null unless it is serializable. */
-  @Nullable Certificate certificate;
+  /** None unless it is serializable. */
+  List<Certificate> certificates = List.of();
 
   /** Where to queue if the leader refuses that. */
   long contested = Conflict.NO_ELEMENT;
@@ -90,7 +90,7 @@ public final class Commit {
 
   /** Makes it serializable. */
   public void certify(Certification certification) {
-    certificate = certification.toCertificate(id, snapshot);
+    certificates = certification.toCertificates(id, snapshot);
     contested = certification.element();
   }
 

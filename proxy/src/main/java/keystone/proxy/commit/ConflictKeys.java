@@ -57,6 +57,11 @@ public enum ConflictKeys {
     return of(property, ValueHash.of(value));
   }
 
+  /** Narrows a property's key to one label or type. Writers list such keys from level 4. */
+  public static long within(int labelOrType, long key) {
+    return labelOrType == ReadSpec.ANY_LABEL ? key : VertexHash.mix(key + LABEL.of(labelOrType));
+  }
+
   public static ConflictKeys listOf(Direction direction) {
     return direction == Direction.OUT ? OUTGOING : INCOMING;
   }

@@ -131,8 +131,8 @@ public final class Contention {
 
   /** The same, for one that is serializable. Only those queue at such an element. */
   public void giveWay(Certification certification) {
-    if (!quiet && isContended(certification.element())) {
-      throw new Conflict(certification.element(), List.of());
+    if (!quiet && isContended(certification.openElement())) {
+      throw new Conflict(certification.openElement(), List.of());
     }
   }
 

@@ -13,6 +13,8 @@ import keystone.proxy.locks.PendingWrites;
 import keystone.proxy.management.ClientContext;
 import keystone.proxy.management.LastingEffects;
 import keystone.proxy.records.StagedDelete;
+import keystone.proxy.retry.Conflict;
+import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.schema.CatalogCommit;
 import keystone.proxy.system.Administration;
 import keystone.query.result.Counter;
@@ -41,13 +43,43 @@ final class TransactionCommit {
   /** Makes one try, and returns the transaction's version. */
   long publish() {
     attempts.current().writes().requireNoBreach();
+    for (RetryPolicy refusals = null; ; ) {
+      boolean isRechecked = attempts.current().reads().recheck(refusals != null);
+      PendingWrites.Claim writes = claim(isRechecked);
+      try {
+        return publish(writes);
+      } catch (Conflict refusal) {
+        if (!isRechecked) {
+          throw refusal;
+        }
+        // A hidden write may be all that it has met, and a replay could tell of that (W54).
+        refusals = refusals == null ? new RetryPolicy(client.services().loop()) : refusals;
+        pauseAfter(refusal, refusals);
+      }
+    }
+  }
+
+  /** A replay would be refused for as long again, so the failure is final. */
+  private void pauseAfter(Conflict refusal, RetryPolicy refusals) {
+    try {
+      refusals.pauseAfter(refusal, client.lifeline());
+    } catch (Conflict last) {
+      throw new KeystoneException(last.code(), String.valueOf(last.getMessage()));
+    }
+  }
+
+  /** Prepares the writes unless an early prepare will do, which it cannot after a recheck. */
+  private PendingWrites.@Nullable Claim claim(boolean isRechecked) {
     // Ahead of the claim, since it may wait, and an early prepare must lapse meanwhile.
     client.reviewRights();
     PendingWrites pending = attempts.locks().pending();
-    if (!pending.areReady()) {
+    if (isRechecked || !pending.areReady()) {
       attempts.prepareWrites(attempts.current());
     }
-    PendingWrites.Claim writes = pending.claim();
+    return pending.claim();
+  }
+
+  private long publish(PendingWrites.@Nullable Claim writes) {
     Attempt attempt = attempts.current();
     client.calls().requireNoneLeftOut();
     if (writes != null || attempt.changesCatalog()) {

@@ -44,6 +44,7 @@ public final class WriteSet {
   private long lockCount;
   private Map<Object, KeystoneException> breaches = Collections.emptyMap();
   private boolean locks;
+  private boolean hasRelabelled;
 
   public boolean isEmpty() {
     return byVertex.isEmpty();
@@ -205,6 +206,12 @@ public final class WriteSet {
   /** Records that the running statement changes these marks, which may decide what it sees. */
   public void noteRelabelling(VertexId vertex, PropertyMap patch) {
     sizeBytes += requireNonNull(ownSight).noteRelabelling(vertex, patch);
+    hasRelabelled = true;
+  }
+
+  /** Whether any statement has. */
+  public boolean hasRelabelled() {
+    return hasRelabelled;
   }
 
   /**

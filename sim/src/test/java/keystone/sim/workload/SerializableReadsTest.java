@@ -11,7 +11,7 @@ import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Every kind of read meets every kind of write: a commit's reads still hold at its version (W51).
@@ -103,10 +103,16 @@ final class SerializableReadsTest {
 
   private final CalmCluster cluster = new CalmCluster(2, NodeSettings.withMemory(64 << 20));
 
+  private Identity reader = Identity.ANONYMOUS;
+  private Identity writer = Identity.ANONYMOUS;
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noCommitRestsOnAnAnswerThatHasChanged(boolean hasIndexes) {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void noCommitRestsOnAnAnswerThatHasChanged(boolean hasIndexes, boolean isLimited) {
     declare(hasIndexes);
+    if (isLimited) {
+      limitReader();
+    }
     List<String> unchanged = new ArrayList<>(READS);
     for (String write : WRITES) {
       unchanged.removeAll(race(READS, write));
@@ -153,6 +159,33 @@ final class SerializableReadsTest {
     assertThat(cluster.proxy(1).outcomes().replays()).isEqualTo(replays);
   }
 
+  @Test
+  void norDoThoseOfTheSamePropertyInAnotherLabel() {
+    declare(false);
+    write("CREATE (:Note {cap: 1, owner: 'cy'})");
+    OpenTransaction open = begin();
+    open.run("MATCH (c:Card {owner: 'ann'}) RETURN sum(c.cap)");
+    open.run(MARK);
+    write("MATCH (n:Note) SET n.cap = 2, n.owner = 'ann' CREATE (:Note {owner: 'ann'})");
+    long replays = cluster.proxy(1).outcomes().replays();
+
+    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(cluster.proxy(1).outcomes().replays()).isEqualTo(replays);
+  }
+
+  /** It sees the same as others, but something could be hidden in all that it reads (W54). */
+  private void limitReader() {
+    cluster.run(0, "CREATE (c:Card:Sealed {id: 0, pin: 0}) DELETE c");
+    new SecuredCluster(cluster)
+        .user(
+            "ana",
+            "GRANT ALL ON GRAPH *",
+            "DENY TRAVERSE ON GRAPH * NODES Sealed",
+            "DENY READ {pin} ON GRAPH *");
+    reader = cluster.identityOf("ana");
+    writer = cluster.identityOf("root");
+  }
+
   private void declare(boolean hasIndexes) {
     cluster.run(0, "CREATE CONSTRAINT FOR (c:Card) REQUIRE c.id IS KEY");
     cluster.run(0, "CREATE CONSTRAINT FOR (m:Mark) REQUIRE m.id IS KEY");
@@ -172,7 +205,7 @@ final class SerializableReadsTest {
       before.add(sorted(open.getLast().run(read)));
     }
     write(write);
-    List<String> after = reads.stream().map(read -> sorted(cluster.run(0, read))).toList();
+    List<String> after = reads.stream().map(read -> sorted(cluster.run(0, writer, read))).toList();
     List<String> changed = new ArrayList<>();
     for (int i = 0; i < reads.size(); i++) {
       String outcome = open.get(i).run(MARK.replace("id: 0", "id: " + i));
@@ -184,8 +217,8 @@ final class SerializableReadsTest {
         assertThat(outcome).as("%s, after %s", reads.get(i), write).matches("ok|CONFLICT.*");
       }
     }
-    cluster.run(0, "MATCH (n) WHERE NOT n:Mark DETACH DELETE n");
-    cluster.run(0, GRAPH);
+    cluster.run(0, writer, "MATCH (n) WHERE NOT n:Mark DETACH DELETE n");
+    cluster.run(0, writer, GRAPH);
     return changed;
   }
 
@@ -193,7 +226,7 @@ final class SerializableReadsTest {
    * A first statement may start early, and would then be rechecked without any certificate (T7).
    */
   private OpenTransaction begin() {
-    OpenTransaction open = new OpenTransaction(cluster, 1, Identity.ANONYMOUS, SERIALIZABLE);
+    OpenTransaction open = new OpenTransaction(cluster, 1, reader, SERIALIZABLE);
     open.run("RETURN 1");
     return open;
   }
@@ -202,6 +235,7 @@ final class SerializableReadsTest {
     cluster.await(
         cluster.start(
             0,
+            writer,
             SERIALIZABLE,
             transaction -> CalmCluster.autoCommit(transaction, statement, Map.of())));
   }

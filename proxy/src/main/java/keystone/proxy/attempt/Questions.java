@@ -1,0 +1,137 @@
+package keystone.proxy.attempt;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a limited user's serializable attempt has asked, so that a {@link Recheck} can tell whether
+ * the answers have changed. Unlike a {@link ReadLog}, it may lie above the filter of rights.
+ */
+final class Questions {
+  private static final int ENTRY_BYTES = 512;
+
+  /** The stored graph at one version, without the attempt's own changes. */
+  interface Version {
+    /** The part that the user sees, in a statement that found so many names. */
+    Read visible(ReadSpec spec, ReadInput input, int namesFound);
+
+    Read whole(ReadSpec spec, ReadInput input);
+  }
+
+  /** Asks a question as the attempt did, with or without the filter of rights. */
+  interface Asking {
+    Read at(Version version, ReadSpec spec, ReadInput input);
+  }
+
+  private final LongConsumer memory;
+  private final Runnable checkpoint;
+  private final long salt;
+  private final List<Entry> entries = new ArrayList<>();
+
+  Questions(LongConsumer memory, Runnable checkpoint, long salt) {
+    this.memory = memory;
+    this.checkpoint = checkpoint;
+    this.salt = salt;
+  }
+
+  /**
+   * Returns the same read, which notes what is taken from it.
+   *
+   * @param showsOwnChanges whether the attempt's writes may be part of its answer
+   */
+  Read note(ReadSpec spec, ReadInput input, Asking asking, boolean showsOwnChanges, Read read) {
+    Entry entry = new Entry(spec, input, asking, showsOwnChanges, read);
+    memory.accept(ENTRY_BYTES + entry.question.sizeBytes());
+    entries.add(entry);
+    return entry;
+  }
+
+  /** Whether every question has the same answer in the later version as in the attempt's own. */
+  boolean holdAt(Version later, Version own) {
+    return entries.stream().allMatch(entry -> entry.holdsAt(later, own));
+  }
+
+  private RowDigest digest(Read read, RowDigest empty, long enoughRows) {
+    try (read) {
+      empty.addFrom(read, enoughRows, _ -> checkpoint.run());
+      return empty;
+    }
+  }
+
+  private final class Entry extends WatchedRead {
+    private static final Read CLOSED = Read.of(null);
+
+    final Question question;
+    private final Asking asking;
+
+    /** Of the rows that were taken. Null if those were not the stored ones alone. */
+    private final @Nullable RowDigest answer;
+
+    private boolean hasEnded;
+
+    Entry(ReadSpec spec, ReadInput input, Asking asking, boolean showsOwnChanges, Read read) {
+      super(read);
+      this.question = new Question(spec, input);
+      this.asking = asking;
+      this.answer = showsOwnChanges ? null : new RowDigest(spec, salt);
+    }
+
+    boolean holdsAt(Version later, Version own) {
+      ReadSpec spec = question.spec();
+      if (answer != null) {
+        Read again = asking.at(later, spec, question.input());
+        if (digest(again, answer.another(), answer.rows() + (hasEnded ? 1 : 0)).isSameAs(answer)) {
+          return true;
+        }
+        if (hasEnded && !spec.limit().isBounded()) {
+          return false;
+        }
+      }
+      // Which rows a limit or an early end leaves is chance, so only whole answers can be compared.
+      ReadSpec all = spec.with(spec.filters(), spec.limit().unbounded(), withOrder(spec));
+      return wholeAnswer(own, all).isSameAs(wholeAnswer(later, all));
+    }
+
+    private RowDigest wholeAnswer(Version version, ReadSpec spec) {
+      Read read = asking.at(version, spec, question.input());
+      return digest(read, new RowDigest(spec, salt), Long.MAX_VALUE);
+    }
+
+    @Override
+    public void close() {
+      source.close();
+      source = CLOSED;
+    }
+
+    @Override
+    void taken(@Nullable Rows chunk) {
+      if (chunk == null) {
+        hasEnded = true;
+      } else if (answer != null) {
+        answer.add(chunk);
+      }
+    }
+  }
+
+  /** A read's columns, with the property that decides which rows its limit leaves. */
+  private static Projection withOrder(ReadSpec spec) {
+    Projection columns = spec.projection();
+    int orderBy = spec.limit().orderBy();
+    return orderBy < 0 || columns.countOnly()
+        ? columns
+        : new Projection(
+            columns.vertices(),
+            columns.edgeIds(),
+            IntStream.concat(IntStream.of(columns.properties()), IntStream.of(orderBy)).toArray(),
+            columns.wholeRows(),
+            false);
+  }
+}
