@@ -1,9 +1,11 @@
 package keystone.query;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import keystone.cypher.TokenNames;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -48,6 +50,13 @@ record DynamicNamesStatement(
   @Override
   public String redactedText() {
     return shape.redactedText();
+  }
+
+  @Override
+  public Set<String> parameters() {
+    Set<String> all = new HashSet<>(shape.parameters());
+    all.addAll(nameParameters);
+    return all;
   }
 
   @Override

@@ -61,6 +61,11 @@ public interface PreparedStatement {
     return "";
   }
 
+  /** The names of the parameters that it uses. A client may send others too. */
+  default Set<String> parameters() {
+    return Set.of();
+  }
+
   /** Whether it uses {@link Graph#batches()}, and only reads the graph it is given. */
   default boolean runsInBatches() {
     return false;

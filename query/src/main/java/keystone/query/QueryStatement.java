@@ -81,6 +81,11 @@ final class QueryStatement implements PreparedStatement {
   }
 
   @Override
+  public Set<String> parameters() {
+    return statement.parameters();
+  }
+
+  @Override
   public Kind reportedKind() {
     return purpose.reportedKind();
   }

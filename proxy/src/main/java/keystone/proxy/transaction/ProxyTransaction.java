@@ -45,6 +45,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private final long number;
   private String text = "";
   private String redactedText = "";
+  private @Nullable PreparedStatement running;
   private Map<String, @Nullable Object> runningWith = Map.of();
   private @Nullable ProxyBatches batches;
   private @Nullable KeystoneException explained;
@@ -220,8 +221,11 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
         options.client().agent(),
         identity.team(),
         proxy,
-        mayHoldPassword() ? Map.of() : ShownParameters.of(runningWith),
-        lifeline.describeWait());
+        running == null || mayHoldPassword()
+            ? Map.of()
+            : ShownParameters.of(runningWith, running.parameters()),
+        lifeline.describeWait(),
+        mentions("setuser") ? shownText() : redactedText);
   }
 
   private Summary timed(
@@ -229,6 +233,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
       Map<String, @Nullable Object> parameters,
       RowSink sink,
       boolean autoCommit) {
+    running = statement;
     runningWith = parameters;
     long startNanos = loop.nowNanos();
     try {
@@ -236,6 +241,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     } catch (KeystoneException e) {
       throw explain(e);
     } finally {
+      running = null;
       runningWith = Map.of();
       attempts.client.clearance().settle();
       bill.addElapsed(loop.nowNanos() - startNanos);

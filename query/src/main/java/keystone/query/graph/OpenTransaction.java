@@ -10,8 +10,9 @@ import keystone.model.Strings;
  *
  * @param query the text of its latest statement, or empty
  * @param cpuNanos in its proxy and in storage nodes
- * @param parameters those of the statement that is running
+ * @param parameters those that the running statement uses
  * @param waiting what it waits for, or empty
+ * @param redactedQuery the start of the query, without literals
  */
 public record OpenTransaction(
     String id,
@@ -28,8 +29,9 @@ public record OpenTransaction(
     String team,
     String proxy,
     Map<?, ?> parameters,
-    Map<?, ?> waiting) {
-  /** Undoes {@link #values}. A proxy of release 0.3 leaves out the last two. */
+    Map<?, ?> waiting,
+    String redactedQuery) {
+  /** Undoes {@link #values}. A proxy of release 0.4.0 leaves out the last. */
   public static OpenTransaction of(List<?> values) {
     Iterator<?> in = values.iterator();
     return new OpenTransaction(
@@ -46,8 +48,9 @@ public record OpenTransaction(
         (String) in.next(),
         (String) in.next(),
         (String) in.next(),
-        in.hasNext() ? (Map<?, ?>) in.next() : Map.of(),
-        in.hasNext() ? (Map<?, ?>) in.next() : Map.of());
+        (Map<?, ?>) in.next(),
+        (Map<?, ?>) in.next(),
+        in.hasNext() ? (String) in.next() : "");
   }
 
   /** Its fields, with a query of at most so many characters, and without metadata of more bytes. */
@@ -67,6 +70,7 @@ public record OpenTransaction(
         team,
         proxy,
         parameters,
-        waiting);
+        waiting,
+        redactedQuery);
   }
 }

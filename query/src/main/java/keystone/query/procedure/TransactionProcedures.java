@@ -63,7 +63,7 @@ final class TransactionProcedures {
     }
     return all.stream()
         .filter(open -> !unwanted.contains(open.id()))
-        .map(open -> row(open, showsParameters(call, open)));
+        .map(open -> row(open, showsValues(call, open), call.read().contains("parameters")));
   }
 
   private static Stream<List<?>> hotVertices(Call call) {
@@ -93,18 +93,17 @@ final class TransactionProcedures {
                     : "Transaction not found."));
   }
 
-  /** Another user's parameters may hold what is hidden from this one. */
-  private static boolean showsParameters(Call call, OpenTransaction open) {
-    return call.read().contains("parameters")
-        && (open.user().equals(call.execution().graph().userName())
-            || !call.visibility().hidesAnything());
+  /** Another user's literals and parameters may hold what is hidden from this one. */
+  private static boolean showsValues(Call call, OpenTransaction open) {
+    return open.user().equals(call.execution().graph().userName())
+        || !call.visibility().hidesAnything();
   }
 
-  private static List<?> row(OpenTransaction open, boolean withParameters) {
+  private static List<?> row(OpenTransaction open, boolean withValues, boolean readsParameters) {
     return List.of(
         open.id(),
         open.user(),
-        open.query(),
+        withValues ? open.query() : open.redactedQuery(),
         open.status(),
         Instant.ofEpochMilli(open.startMillis()).atZone(ZoneOffset.UTC),
         CypherDuration.of(0, 0, 0, open.elapsedNanos()),
@@ -115,7 +114,7 @@ final class TransactionProcedures {
         open.clientAgent(),
         open.team(),
         open.proxy(),
-        withParameters ? open.parameters() : Map.of(),
+        withValues && readsParameters ? open.parameters() : Map.of(),
         open.waiting());
   }
 

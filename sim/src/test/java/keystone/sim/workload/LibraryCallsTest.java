@@ -155,7 +155,7 @@ final class LibraryCallsTest {
         start(
             1,
             TransactionOptions.DEFAULT,
-            ENDLESS,
+            ENDLESS.replace("n: $n", "n: $n, long: $long"),
             Map.of("n", 1_000_000L, "long", "x".repeat(5000)));
     while (db.root("RETURN COUNT { (:Made) } < 2").equals("[true]")) {
       assertThat(backfill).isNotDone();
