@@ -129,7 +129,7 @@ final class TestClient {
     session.commit(
         id,
         image().catalog().fenceVersion(),
-        null,
+        List.of(),
         outcome ->
             result.complete(outcome instanceof CommitOutcome.Committed done ? done.version() : 0L));
     return result;
