@@ -61,7 +61,15 @@ class ColumnTypesTest extends ImportFixture {
     assertRefusalOf("id,v\n1,0.5\n2,9007199254740993\n").contains("line 3", "would change");
     assertRefusalOf("id\n4.61394E+18\n").contains("line 2, column id", "is no key");
     reading =
-        new ReadOptions(UTF_8, null, null, new NumberStyle(true, null), Set.of("N/A"), 0, false);
+        new ReadOptions(
+            UTF_8,
+            null,
+            null,
+            new NumberStyle(true, null),
+            Set.of("N/A"),
+            0,
+            ReadOptions.Choices.NONE,
+            false);
     assertThat(graphOf(stray)).containsExactly("A(id=1){v=1}", "A(id=2){v=2}", "A(id=3)");
     assertThat(graphOf(commas)).containsExactly("A(id=1){v=1.5}", "A(id=2){v=2.0}");
   }

@@ -27,7 +27,16 @@ final class DoubtfulColumnsTest extends ImportFixture {
     types.put("amount", "double");
     assertThat(graphOf(csv)).contains("A(id=4711){amount=" + Double.valueOf(one) + "}");
     types.clear();
-    reading = new ReadOptions(UTF_8, null, null, new NumberStyle(true, '.'), Set.of(), 0, false);
+    reading =
+        new ReadOptions(
+            UTF_8,
+            null,
+            null,
+            new NumberStyle(true, '.'),
+            Set.of(),
+            0,
+            ReadOptions.Choices.NONE,
+            false);
     assertThat(graphOf(csv)).contains("A(id=4711){amount=" + one.replace(".", "") + "}");
   }
 

@@ -81,7 +81,16 @@ class FileFormsTest extends ImportFixture {
       reading = ReadOptions.DEFAULT;
       nodes(flag);
       assertRefusal().contains("a.csv", "--encoding");
-      reading = new ReadOptions(encoding, null, null, NumberStyle.PLAIN, Set.of(), 0, false);
+      reading =
+          new ReadOptions(
+              encoding,
+              null,
+              null,
+              NumberStyle.PLAIN,
+              Set.of(),
+              0,
+              ReadOptions.Choices.NONE,
+              false);
       nodes(flag);
       load();
       assertThat(cluster.graph()).isEqualTo(GRAPH);

@@ -56,7 +56,9 @@ class GuessesTest extends ImportFixture {
     reading = ReadOptions.EXPORT;
     graphOf("id:ID,l:long[]\na,1;2\nb,\"\"\n");
     assertThat(cluster.graph()).contains("A(id='b'){l=[]}");
-    reading = new ReadOptions(UTF_8, null, null, NumberStyle.PLAIN, Set.of(), 0, false);
+    reading =
+        new ReadOptions(
+            UTF_8, null, null, NumberStyle.PLAIN, Set.of(), 0, ReadOptions.Choices.NONE, false);
     add("id,l\nc,3;4\n");
     assertThat(cluster.graph()).contains("A(id='c'){l=[3, 4]}");
   }
@@ -116,7 +118,9 @@ class GuessesTest extends ImportFixture {
 
   @Test
   void everyFileOfAListMayHaveTitles() throws IOException {
-    reading = new ReadOptions(UTF_8, null, null, NumberStyle.PLAIN, Set.of(), 1, false);
+    reading =
+        new ReadOptions(
+            UTF_8, null, null, NumberStyle.PLAIN, Set.of(), 1, ReadOptions.Choices.NONE, false);
     String first = file("a.csv", "Year,2025\nid,name\na,Ana\n");
     nodes("A=" + first + "," + file("bare.csv", "b,1\nc,2\n"));
     assertRefusal().contains("bare.csv: cannot tell");

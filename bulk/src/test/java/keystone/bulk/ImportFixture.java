@@ -12,11 +12,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.cell.ScalarType;
 import keystone.bulk.crew.Share;
 import keystone.bulk.load.Importer;
@@ -52,7 +55,42 @@ abstract class ImportFixture {
   }
 
   String file(String name, byte[] content) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(folder.resolve(name).getParent()));
     return Files.write(folder.resolve(name), content).toString();
+  }
+
+  void readWithQuoting(boolean quoting) {
+    reading =
+        new ReadOptions(
+            StandardCharsets.UTF_8,
+            null,
+            quoting,
+            NumberStyle.PLAIN,
+            Set.of(),
+            0,
+            ReadOptions.Choices.NONE,
+            false);
+  }
+
+  void readWith(ReadOptions.Choices choices, String... nullTexts) {
+    reading =
+        new ReadOptions(
+            StandardCharsets.UTF_8,
+            null,
+            null,
+            NumberStyle.PLAIN,
+            Set.of(nullTexts),
+            0,
+            choices,
+            false);
+  }
+
+  void beforeFirstFence(Runnable rival) {
+    cluster.beforeFence =
+        () -> {
+          cluster.beforeFence = () -> {};
+          rival.run();
+        };
   }
 
   void nodes(String flag) {

@@ -94,6 +94,7 @@ class ImportFuzzTest extends ImportFixture {
       expected.add("A(id=" + id + "){text='" + value + "'}");
     }
     expected.sort(null);
+    readWithQuoting(true);
     assertThat(graphOf(csv.toString())).isEqualTo(expected);
   }
 

@@ -164,6 +164,7 @@ public final class MemoryCluster implements ImportTarget {
 
   @Override
   public synchronized Map<VertexId, VertexId> ownersOf(List<VertexId> entries) {
+    assertThat(fenced).as("the fence, without which a value may change hands").isTrue();
     Map<VertexId, VertexId> owners = new TreeMap<>();
     ReadSpec fetch =
         new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));

@@ -89,7 +89,8 @@ final class NumberStylesTest extends ImportFixture {
 
   private void use(boolean decimalComma, @Nullable Character thousands) {
     NumberStyle style = new NumberStyle(decimalComma, thousands);
-    reading = new ReadOptions(UTF_8, null, null, style, Set.of(), 0, false);
+    reading =
+        new ReadOptions(UTF_8, null, null, style, Set.of(), 0, ReadOptions.Choices.NONE, false);
   }
 
   private static String column(String one, String two) {

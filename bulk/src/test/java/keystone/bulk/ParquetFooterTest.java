@@ -43,6 +43,9 @@ final class ParquetFooterTest extends ImportFixture {
     String file = file("a.parquet", unnamed.getBytes(ISO_8859_1));
     nodes("A=" + file);
     assertRefusal().contains("--nodes A.__index_level_0__=", "--nodes A.rank=");
+    nodes("B.rank=" + file);
+    assertRefusal().contains("--type __index_level_0__=ignore");
+    types.put("B.__index_level_0__", "ignore");
     nodes("A.__index_level_0__=" + file);
     nodes("B.rank=" + file);
     load();

@@ -48,7 +48,9 @@ final class ParquetTimesTest extends ImportFixture {
     assertRefusal().contains("line 1, column " + column + ": infinity", "--null-text=-infinity");
 
     Set<String> nulls = Set.of("infinity", "-infinity");
-    reading = new ReadOptions(UTF_8, null, null, NumberStyle.PLAIN, nulls, 0, false);
+    reading =
+        new ReadOptions(
+            UTF_8, null, null, NumberStyle.PLAIN, nulls, 0, ReadOptions.Choices.NONE, false);
     give("infinite");
     load();
     assertThat(cluster.graph()).containsExactly("A(id=1)", "A(id=2)");

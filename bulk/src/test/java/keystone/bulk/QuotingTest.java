@@ -1,13 +1,10 @@
 package keystone.bulk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +18,8 @@ final class QuotingTest extends ImportFixture {
         "id\ttext\n1\t\"It was\n2\tlate\n3\tby then.\"\n",
         "id|text\r\n1|\"It was\r\n2|late\r\n\r\n3|by then.\"",
         "id|text\n1|\"It was|\n \n2|late\n3|by then.\"|\n",
+        "id,text\n1,\"It was\n2,late\n3,by then.\"\n",
+        "id;text\n1;\"It was\n2;late\n3;by then.\"\n",
         "id\ttext\r1\t\"It was\r2\tlate\r3\tby then.\"\r"
       })
   void linesThatMayBeRowsNeedTheFlag(String content) throws IOException {
@@ -47,7 +46,7 @@ final class QuotingTest extends ImportFixture {
   @ValueSource(
       strings = {
         "id\ttext\n1\t\"It was\nlate\"\n2\tb\n",
-        "id,text\n1,\"Ann\nUlm, Germany\"\n2,b\n",
+        "id,age,text\n1,7,\"Ann\nUlm, Germany\"\n2,8,b\n",
         "id\ttext\r1\ta\r2\tb\r"
       })
   void aCellOfSeveralLinesNeedsNone(String content) throws IOException {
@@ -71,7 +70,6 @@ final class QuotingTest extends ImportFixture {
             "Line(id=1){text='\"a\"'}", "Line(id=2){text='\"b\"\" c'}", "Line(id=3){text='🐀 \"'}");
   }
 
-  /** Two stray quotes give the same bytes, so the user is told. */
   @ParameterizedTest
   @ValueSource(chars = {',', ';'})
   void inCsvQuotesJoinLinesAndSuchCellsAreCounted(char delimiter) throws IOException {
@@ -92,7 +90,17 @@ final class QuotingTest extends ImportFixture {
     assertThat(graphOf("id\ttitle\n1\t\"Heroes\"\n")).containsExactly("A(id=1){title='Heroes'}");
   }
 
-  private void readWithQuoting(boolean quoting) {
-    reading = new ReadOptions(UTF_8, null, quoting, NumberStyle.PLAIN, Set.of(), 0, false);
+  @Test
+  void quotesThatABackslashEscapesNeedTheFlag() throws IOException {
+    String spark = "id,note\n1,\"She said \\\"yes\\\", twice\"\n2,C:\\\\dir\n3,\"a\\\\,\\b\\\\\"\n";
+    assertRefusalOf(spark).contains("line 2", "--backslash-escapes");
+    assertRefusalOf("id,note\n1,\"27\\\"\"\n").contains("--backslash-escapes");
+
+    readWith(new ReadOptions.Choices(null, null, true));
+    assertThat(graphOf(spark))
+        .containsExactly(
+            "A(id=1){note='She said \"yes\", twice'}",
+            "A(id=2){note='C:\\\\dir'}",
+            "A(id=3){note='a\\,\\b\\'}");
   }
 }

@@ -33,7 +33,7 @@ final class RowNumbersTest extends ImportFixture {
   void norAreThoseOfEdges() throws IOException {
     nodes("A=" + file("a.csv", ",id\n0,7\n1,8\n"));
     edges("PAID:A:A=" + file("paid.csv", ",from,to\n4711,7,8\n"));
-    assertRefusal().contains("paid.csv", "--rename 1=");
+    assertRefusal().contains("paid.csv", "--rename PAID.1=");
   }
 
   @Test

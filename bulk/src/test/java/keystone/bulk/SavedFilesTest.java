@@ -46,7 +46,7 @@ final class SavedFilesTest extends ImportFixture {
     assertThat(graphOf("text,id\n" + rows))
         .hasSize(30_000)
         .allMatch(vertex -> vertex.endsWith("{text='two\nlines'}"));
-    assertRefusalOf("text,id\n" + rows + "sep=,\ntext,id\nshort\n").contains("line 60004");
+    assertRefusalOf("text,id\n" + rows + "\uFEFFsep=,\ntext,id\nshort\n").contains("line 60004");
   }
 
   @Test
@@ -116,6 +116,12 @@ final class SavedFilesTest extends ImportFixture {
   }
 
   @Test
+  void norIsOneBeforeARepeatedHeader() throws IOException {
+    assertRefusalOf("id,name\na,Ann\nsep=,\nid,name\nb,Bo\n").contains("line 3", "quotes");
+    assertThat(graphOf("id,name,age\na,Ann,1\nsep=,\nid,name,age\nb,Bo,2\n")).hasSize(2);
+  }
+
+  @Test
   void inQuotesItIsLoaded() throws IOException {
     assertThat(graphOf("id,name\n\"sep=\",\n")).containsExactly("A(id='sep=')");
   }
@@ -131,12 +137,16 @@ final class SavedFilesTest extends ImportFixture {
 
   @Test
   void aWrappedHeaderThatMayBeRowsLoadsOnceQuotesAreMeant() throws IOException {
-    reading = new ReadOptions(UTF_8, null, true, NumberStyle.PLAIN, Set.of(), 0, false);
+    reading =
+        new ReadOptions(
+            UTF_8, null, true, NumberStyle.PLAIN, Set.of(), 0, ReadOptions.Choices.NONE, false);
     assertThat(graphOf("id,\"size\n(w, h)\"\na,small\n"))
         .containsExactly("A(id='a'){size\n(w, h)='small'}");
   }
 
   private void readAs(Charset encoding) {
-    reading = new ReadOptions(encoding, null, null, NumberStyle.PLAIN, Set.of(), 0, false);
+    reading =
+        new ReadOptions(
+            encoding, null, null, NumberStyle.PLAIN, Set.of(), 0, ReadOptions.Choices.NONE, false);
   }
 }

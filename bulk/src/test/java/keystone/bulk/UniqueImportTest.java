@@ -195,12 +195,4 @@ class UniqueImportTest extends ImportFixture {
 
     assertThat(cluster.catalog().uniques().getFirst().isComplete()).isTrue();
   }
-
-  private void beforeFirstFence(Runnable rival) {
-    cluster.beforeFence =
-        () -> {
-          cluster.beforeFence = () -> {};
-          rival.run();
-        };
-  }
 }

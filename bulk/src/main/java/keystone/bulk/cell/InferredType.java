@@ -51,6 +51,11 @@ public final class InferredType implements ColumnType {
     return guess;
   }
 
+  /** What its cells are read as, which may be a type that no look tells. */
+  synchronized ColumnType resultingType() {
+    return followed != null && isImposed() ? followed : guess;
+  }
+
   /** Takes the type that the property has already, if any. Call it before anything is read. */
   public synchronized void follow() {
     followed = seenTypes.settledType();
@@ -66,7 +71,7 @@ public final class InferredType implements ColumnType {
   /** Each item of a list must look like its type, as a value by itself must. */
   private ColumnType withPlainItems(ColumnType type) {
     if (!(type instanceof ListType(ScalarType item)) || !isToldByItsLook(item)) {
-      return type;
+      return type instanceof ListType list ? list.refusingBrackets(column) : type;
     }
     return new ListType((cell, _, values) -> {
       if (cell.isBlank()) {
@@ -253,20 +258,24 @@ public final class InferredType implements ColumnType {
   }
 
   private BulkException stray(String majority, Stream<Look> strays) {
-    return refusal(
-        strays,
-        "is in a column of "
-            + majority
-            + ". Correct it, or pass it to --null-text if it stands for no value");
+    Example first = earliest(strays);
+    String flag = column + "=" + first.text();
+    return first.refusal(
+        column,
+        "is in a column of %s. Correct it, or if it stands for no value, pass --null-text %s"
+            .formatted(majority, flag.matches("[\\w./=-]{1,80}") ? flag : BadCell.quote(flag)));
   }
 
   private BulkException refusal(Stream<Look> looks, String problem) {
+    return earliest(looks).refusal(column, problem);
+  }
+
+  private Example earliest(Stream<Look> looks) {
     return looks
         .filter(examples::containsKey)
         .map(examples::get)
         .min(Example.EARLIEST)
-        .orElseThrow()
-        .refusal(column, problem);
+        .orElseThrow();
   }
 
   private long count(Look... looks) {

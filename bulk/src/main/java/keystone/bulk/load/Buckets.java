@@ -31,6 +31,9 @@ final class Buckets implements AutoCloseable {
   final Spill outgoing;
   final Spill incoming;
 
+  /** Edges with a constraint's value in place of an end, until that is looked up. */
+  final Spill byValue;
+
   /** The ids of edges that are left out, in the bucket of each half that was spilled. */
   final Spill dropped;
 
@@ -71,6 +74,7 @@ final class Buckets implements AutoCloseable {
     vertices = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
     outgoing = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
     incoming = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
+    byValue = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
     dropped = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
     edgeEntries = new Spill(request.tempFolder(), request.threads(), count, runBytes, sliceBytes);
   }
@@ -91,6 +95,7 @@ final class Buckets implements AutoCloseable {
   /** How many workers fit in memory, where long rows have made slices larger than planned. */
   long affordableWorkers() {
     long largestBytes = Math.max(outgoing.largestExtentBytes(), incoming.largestExtentBytes());
+    largestBytes = Math.max(largestBytes, byValue.largestExtentBytes());
     for (int bucket = 0; bucket < count; bucket++) {
       largestBytes = Math.max(largestBytes, vertices.whole(bucket).sizeBytes());
       largestBytes = Math.max(largestBytes, edgeEntries.whole(bucket).sizeBytes());
@@ -135,14 +140,14 @@ final class Buckets implements AutoCloseable {
 
   /** Frees one worker's files, which takes long enough to be worth doing side by side. */
   void discard(int worker) throws IOException {
-    for (Spill spill : List.of(vertices, outgoing, incoming, dropped, edgeEntries)) {
+    for (Spill spill : List.of(vertices, outgoing, incoming, byValue, dropped, edgeEntries)) {
       spill.discard(worker);
     }
   }
 
   @Override
   public void close() throws IOException {
-    for (Spill spill : List.of(vertices, outgoing, incoming, dropped, edgeEntries)) {
+    for (Spill spill : List.of(vertices, outgoing, incoming, byValue, dropped, edgeEntries)) {
       spill.close();
     }
   }

@@ -2,11 +2,15 @@ package keystone.bulk.load;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.cell.InferredType;
+import keystone.bulk.cell.NullTexts;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.mapping.RowNumbers;
@@ -58,6 +62,8 @@ final class FileScan<L extends Layout> {
   private <T> List<T> typesOf(Class<T> kind) {
     return layouts.stream()
         .flatMap(layout -> layout.cells().types().stream())
+        .flatMap(
+            type -> type instanceof NullTexts own ? Stream.of(own, own.type()) : Stream.of(type))
         .filter(kind::isInstance)
         .map(kind::cast)
         .distinct()
@@ -94,6 +100,17 @@ final class FileScan<L extends Layout> {
     if (spanning.get().count() > 0) {
       progress.note(spanning.get().describe());
     }
+    typesOf(NullTexts.class).forEach(NullTexts::requireOneReading);
+    noteEmptiedCells();
+  }
+
+  private void noteEmptiedCells() {
+    Map<String, Long> counts = new TreeMap<>();
+    typesOf(NullTexts.class).stream()
+        .filter(column -> column.emptiedCells() > 0)
+        .forEach(column -> counts.merge(column.column(), column.emptiedCells(), Long::sum));
+    counts.forEach((column, count) ->
+        progress.note("Cells of %s that --null-text emptied: %d".formatted(column, count)));
   }
 
   /**
@@ -104,6 +121,7 @@ final class FileScan<L extends Layout> {
     Problems problems = new Problems();
     Problems objections = new Problems();
     spanning.set(SpanningCells.NONE);
+    typesOf(NullTexts.class).forEach(NullTexts::restart);
     AtomicBoolean typesHold = new AtomicBoolean(true);
     try (FileQueue queue = new FileQueue(files, shares, workers.count(), memoryBytes)) {
       workers.drain(worker -> {

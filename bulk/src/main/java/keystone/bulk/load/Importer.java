@@ -28,7 +28,8 @@ import keystone.model.catalog.Unique;
  *
  * <ol>
  *   <li>Parse the files, and spill their rows to local disk by partition.
- *   <li>Fence the labels and types. Check keys and starts, against each other and the cluster.
+ *   <li>Fence the labels and types. Find the ends that values name. Check keys and starts, against
+ *       each other and the cluster.
  *   <li>Check each partition's ends, and upload its rows as segments. Nothing refers to these yet.
  *   <li>Publish the schema and the keys, and attach every segment in one transaction.
  * </ol>
@@ -56,8 +57,7 @@ public final class Importer {
       Crew crew,
       Readings readings,
       Uploads uploads,
-      Progress progress)
-      throws IOException {
+      Progress progress) {
     this.schema = schema;
     this.readings = readings;
     this.crew = crew;
@@ -66,8 +66,9 @@ public final class Importer {
     this.progress = progress;
     this.workers = new Workers(request.threads(), progress, crew::checkAlive);
     this.uploads = uploads;
-    this.labels = new Labels(target);
-    this.entries = new Entries(target.catalog());
+    Catalog catalog = target.catalog();
+    this.labels = new Labels(target, catalog);
+    this.entries = new Entries(catalog);
     this.mapping = new Mapping(request, labels);
   }
 
@@ -117,23 +118,18 @@ public final class Importer {
     try (Buckets buckets = new Buckets(request, files, target.partitionCount(), crew)) {
       Names names = new Names(target, mapping, labels);
       vertexScan.run(
-          workers,
-          new VertexSink(
-              target,
-              mapping.vertices(),
-              mapping.spacesOfValues(),
-              labels,
-              names,
-              entries,
-              readings,
-              buckets));
-      mapping.poolVertices(crew);
+          workers, new VertexSink(target, mapping, labels, names, entries, readings, buckets));
+      mapping.poolVertices(target, crew);
+      mapping.describeEnds().forEach(progress::note);
       Shuffle.complete(crew, workers, buckets, buckets.vertices, "vertices");
       EdgeTimes times = new EdgeTimes(target.catalog());
-      EdgeSink edges = new EdgeSink(target, names, buckets, times);
+      EdgeSink edges = new EdgeSink(mapping, names, buckets, times);
       edgeScan.run(workers, edges);
       names.poolTypes(crew);
-      Shuffle.complete(crew, workers, buckets, buckets.outgoing, "edges");
+      mapping.requireTypesOfRows(target, crew);
+      if (mapping.lookups().constraints().isEmpty()) {
+        Shuffle.complete(crew, workers, buckets, buckets.outgoing, "edges");
+      }
       noteInferredTypes();
       noteLateEdges(crew.numbers(times.lateEdges()).sum());
       try {
@@ -145,10 +141,15 @@ public final class Importer {
     }
   }
 
-  private ImportSummary load(Names names, Buckets buckets, EdgeTimes times, Problems dangling) {
+  /**
+   * Closes the labels and types, and starts again unless the rows were read under today's rules.
+   */
+  private Catalog fence(Names names, EdgeTimes times) {
+    List<Unique> ofEnds = mapping.lookups().constraints();
+    labels.addCarriers(ofEnds, target.catalog());
     int[] usedLabels = labels.names().stream().mapToInt(names::label).toArray();
     if (crew.leads()) {
-      readings.awaitRestored(usedLabels, names.usedTypes());
+      readings.awaitRestored(usedLabels, names.usedTypes(), ofEnds);
       target.fence(
           IntStream.concat(
                   IntStream.of(usedLabels),
@@ -157,7 +158,7 @@ public final class Importer {
           names.usedTypes());
     }
     // No member gets past this before the leader has the fence.
-    long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
+    crew.exchange(new byte[0]);
     Catalog catalog = target.catalog();
     readings.restartIfAny(labels.releaseIn(catalog));
     labels.recheck(catalog);
@@ -166,10 +167,35 @@ public final class Importer {
         names
             .changeIn(catalog)
             .or(() -> entries.changeIn(usedLabels, names.usedTypes(), catalog))
+            .or(() -> labels.newCarrierIn(ofEnds, catalog))
+            .or(() -> EndsByValue.gapIn(ofEnds, catalog))
             .or(() -> schema.changeIn(catalog)));
     mapping.requireStoredTypes(target, crew);
+    return catalog;
+  }
+
+  private void findEndsByValue(Buckets buckets, Problems dangling, Problems ambiguous)
+      throws IOException {
+    if (mapping.lookups().constraints().isEmpty()) {
+      return;
+    }
+    workers.onEach(buckets.byValue::seal);
+    EndsByValue ends = new EndsByValue(target, mapping.lookups(), buckets, dangling, ambiguous);
+    workers
+        .atMost(buckets.affordableWorkers())
+        .forEach("Finding ends", buckets.count(), ends::resolve);
+    buckets.byValue.close();
+    Shuffle.complete(crew, workers, buckets, buckets.outgoing, "edges");
+  }
+
+  private ImportSummary load(Names names, Buckets buckets, EdgeTimes times, Problems dangling)
+      throws IOException {
+    Catalog catalog = fence(names, times);
+    Problems ambiguous = new Problems();
+    findEndsByValue(buckets, dangling, ambiguous);
+    long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
     EdgeIds edgeIds = new EdgeIds(target, buckets);
-    Linker linker = link(catalog, buckets, edgeIds, dangling);
+    Linker linker = link(catalog, buckets, edgeIds, dangling, ambiguous);
     SegmentBuilder builder =
         new SegmentBuilder(buckets, edgeIds, schema.withTimes(catalog), uploads);
     if (request.skipDanglingEdges()) {
@@ -201,7 +227,8 @@ public final class Importer {
     return summary;
   }
 
-  private Linker link(Catalog catalog, Buckets buckets, EdgeIds edgeIds, Problems dangling) {
+  private Linker link(
+      Catalog catalog, Buckets buckets, EdgeIds edgeIds, Problems dangling, Problems ambiguous) {
     BitSet populated = new BitSet();
     labels.names().stream()
         .filter(labels::isPopulated)
@@ -209,7 +236,7 @@ public final class Importer {
     catalog.uniques().forEach(unique -> populated.set(unique.entryLabel()));
     Problems duplicates = new Problems();
     StoredVertices stored = new StoredVertices(target, populated);
-    Twins twins = new Twins(stored, catalog, buckets, new Problems());
+    Twins twins = new Twins(stored, catalog, buckets, ambiguous);
     Linker linker =
         new Linker(stored, catalog, buckets, edgeIds, duplicates, dangling, twins, readings);
     forEachBucket("Checking keys", buckets, linker::linkStarts);

@@ -27,13 +27,13 @@ final class Names {
 
   Names(ImportTarget target, Mapping mapping, Labels usedLabels) {
     this.target = target;
-    Stream<String> keys =
-        mapping.vertices().stream().flatMap(file -> Stream.ofNullable(file.keyProperty()));
+    Stream<String> ids =
+        mapping.vertices().stream().flatMap(file -> Stream.ofNullable(file.idProperty()));
     Stream<String> properties =
         Stream.<Layout>concat(mapping.vertices().stream(), mapping.edges().stream())
             .flatMap(file -> file.cells().properties().stream())
             .map(Layout.Property::name);
-    List<String> named = Stream.concat(keys, properties).distinct().toList();
+    List<String> named = Stream.concat(ids, properties).distinct().toList();
     named.forEach(LabelMarks::requireOrdinary);
     catalog =
         target.defineNames(

@@ -2,6 +2,7 @@ package keystone.bulk.load;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,14 +89,18 @@ final class Readings {
    * Waits until the constraints on these labels and types have all their entries, after a rebuild
    * (Q5), an upgrade (U11) or a key's release (U12). A fence would stop that work. A later rebuild
    * gives them new ids, and so outdates the reading.
+   *
+   * @param ofEnds those by which ends are found, for which it waits during their first build too
    */
-  void awaitRestored(int[] carriers, int[] types) {
+  void awaitRestored(int[] carriers, int[] types, List<Unique> ofEnds) {
     awaitNone(
-        "Waiting for the constraint %s, which is being built again or checked. `status` tells if stored data breaks it.",
+        "Waiting for the constraint %s, which is being built, built again or checked. `status` tells if stored data breaks it.",
         catalog ->
             Entries.covering(catalog.enforcedUniques(), carriers, types, catalog)
                 .filter(constraint ->
-                    (constraint.hasHeld() || catalog.isSuccessor(constraint))
+                    (constraint.hasHeld()
+                            || catalog.isSuccessor(constraint)
+                            || ofEnds.stream().anyMatch(end -> end.id() == constraint.id()))
                         && constraint.type().hasEntries()
                         && !constraint.isComplete())
                 .findFirst());

@@ -123,7 +123,6 @@ final class Records {
         != RecordFormat.ONLY_CHECKED;
   }
 
-  /** Spills an outgoing half as an incoming one. */
   int type(int record) {
     return RecordFormat.type(RecordFormat.tokens(bytes, offsets[record]));
   }
@@ -134,6 +133,28 @@ final class Records {
     return SpilledProperties.find(bytes, from, at + RecordFormat.length(bytes, at), property);
   }
 
+  /** One of the two vertices of an edge. */
+  VertexId vertex(int record, int side) {
+    int at = offsets[record];
+    long tokens = RecordFormat.tokens(bytes, at);
+    int label = RecordFormat.label(tokens, side);
+    String text = RecordFormat.text(bytes, at, tokens, side);
+    return new VertexId(label, RecordFormat.key(bytes, at, side), text);
+  }
+
+  /** Spills an outgoing half again, with other vertices. */
+  void writeBetween(int record, VertexId start, VertexId end, ByteWriter out) {
+    int at = offsets[record];
+    Origin origin = origin(record);
+    int mark =
+        RecordFormat.begin(
+            out, type(record), start, end, Origin.pack(origin.file(), origin.line()));
+    int from = RecordFormat.propertiesAt(bytes, at, RecordFormat.tokens(bytes, at));
+    out.writeRaw(bytes, from, at + RecordFormat.length(bytes, at) - from);
+    RecordFormat.end(out, mark);
+  }
+
+  /** Spills an outgoing half as an incoming one. */
   void writeIncoming(int record, ByteWriter out) {
     out.writeLong(id(record));
     out.writeRaw(bytes, offsets[record], RecordFormat.length(bytes, offsets[record]));

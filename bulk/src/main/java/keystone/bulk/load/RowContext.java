@@ -1,10 +1,15 @@
 package keystone.bulk.load;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.List;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.mapping.Layout;
+import keystone.bulk.mapping.RowTypes;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.column.ValueColumn;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +41,8 @@ final class RowContext {
     return vertex.text() == null ? Long.toString(vertex.key()) : BadCell.quote(vertex.text());
   }
 
-  String howToDeclare(int column) {
-    return layout.cells().howToDeclare(column);
+  static String missing(VertexId id, Layout.IdColumn end) {
+    return "there is no " + show(id) + " in " + end.space();
   }
 
   boolean isEmpty(int column, int row) {
@@ -64,6 +69,33 @@ final class RowContext {
     return null;
   }
 
+  /** The same for the cell that holds a label's key. */
+  @Nullable VertexId keyed(int label, int key, int row) {
+    int column = columnOf(key, row);
+    if (column == Layout.NO_COLUMN) {
+      int at = Math.max(0, IntArrayList.wrap(tokens).indexOf(key));
+      reject(
+          row,
+          tokens.length == 0 ? 0 : layout.cells().properties().get(at).column(),
+          "the key is empty");
+      return null;
+    }
+    return vertex(label, column, row);
+  }
+
+  /** Notes the types of a row's values under the names that it gives itself, once for a column. */
+  void noteTypes(int row, List<String> owners, BitSet noted, RowTypes types) {
+    for (int i = noted.nextClearBit(0); i < tokens.length; i = noted.nextClearBit(i + 1)) {
+      Object value = properties[i].get(row);
+      if (value != null) {
+        noted.set(i);
+        for (String owner : owners) {
+          types.note(layout, owner, layout.cells().properties().get(i), value);
+        }
+      }
+    }
+  }
+
   /** The row's value of a property, or null. */
   @Nullable Object value(int property, int row) {
     int column = columnOf(property, row);
@@ -86,7 +118,12 @@ final class RowContext {
 
   /** Ends a record that {@link RecordFormat} has begun. */
   void end(ByteWriter out, int mark, int row) {
-    SpilledProperties.write(out, tokens, properties, row);
+    endWithout(Catalog.UNKNOWN, out, mark, row);
+  }
+
+  /** The same without the key, which is in the vertex's id. */
+  void endWithout(int key, ByteWriter out, int mark, int row) {
+    SpilledProperties.write(out, tokens, properties, row, key);
     RecordFormat.end(out, mark);
   }
 

@@ -1,6 +1,7 @@
 package keystone.bulk.load;
 
 import keystone.model.PropertyMap;
+import keystone.model.catalog.Catalog;
 import keystone.model.column.ValueColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -24,8 +25,11 @@ final class SpilledProperties {
 
   private SpilledProperties() {}
 
-  static void write(ByteWriter out, int[] tokens, ValueColumn[] columns, int row) {
+  static void write(ByteWriter out, int[] tokens, ValueColumn[] columns, int row, int leftOut) {
     for (int i = 0; i < tokens.length; i++) {
+      if (tokens[i] == leftOut) {
+        continue;
+      }
       ValueColumn column = columns[i];
       int head = tokens[i] << FORM_BITS;
       long bits = column.getLong(row);
@@ -55,7 +59,7 @@ final class SpilledProperties {
     for (int i = 0; i < row.size(); i++) {
       ValueColumn value = new ValueColumn(1);
       value.add(row.valueAt(i));
-      write(out, new int[] {row.keyAt(i)}, new ValueColumn[] {value}, 0);
+      write(out, new int[] {row.keyAt(i)}, new ValueColumn[] {value}, 0, Catalog.UNKNOWN);
     }
   }
 

@@ -40,9 +40,7 @@ record Twins(StoredVertices cluster, Catalog catalog, Buckets buckets, Problems 
         String message =
             "it could mean %1$s %2$s or %1$s '%2$s'. %3$s"
                 .formatted(
-                    catalog.labels().name(vertex.label()),
-                    vertex.keyValue(),
-                    file.cells().howToDeclare(ids.column()));
+                    catalog.labels().name(vertex.label()), vertex.keyValue(), ids.howToDeclare());
         file.cells().report(ambiguous, origin.line(), ids.column(), message);
       }
     }
@@ -67,7 +65,7 @@ record Twins(StoredVertices cluster, Catalog catalog, Buckets buckets, Problems 
     return ids != null && !ids.declared() && ids.space().holdsKeys();
   }
 
-  private static @Nullable VertexId twinOf(VertexId vertex) {
+  static @Nullable VertexId twinOf(VertexId vertex) {
     String text = vertex.text();
     if (text == null) {
       return VertexId.of(vertex.label(), Long.toString(vertex.key()));

@@ -1,15 +1,17 @@
 package keystone.bulk.load;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import keystone.bulk.ImportTarget;
-import keystone.bulk.mapping.IdSpace;
+import keystone.bulk.mapping.IdTable;
 import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
+import keystone.bulk.mapping.Mapping;
+import keystone.bulk.mapping.Naming;
 import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.Problems;
@@ -23,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives each row of a vertex file its identity, and spills it to that vertex's bucket. */
 record VertexSink(
     ImportTarget target,
-    List<Layout.Vertices> files,
-    List<IdSpace> spacesOfValues,
+    Mapping mapping,
     Labels labels,
     Names names,
     Entries entries,
@@ -32,36 +33,54 @@ record VertexSink(
     Buckets buckets)
     implements FileScan.Sink<Layout.Vertices> {
 
-  private record RowLabels(String identifying, int token, int[] marks, List<Unique> uniques) {}
+  /**
+   * What the rows of one batch that have the same labels share.
+   *
+   * @param key the property in their ids, or {@link Catalog#UNKNOWN} if those are generated
+   * @param typed the properties whose types have been noted
+   */
+  private record RowLabels(
+      List<String> all,
+      int token,
+      int key,
+      Naming ids,
+      int[] marks,
+      List<Unique> uniques,
+      BitSet typed) {}
 
   @Override
   public void accept(int worker, Layout.Vertices layout, Batch batch, Problems problems)
       throws IOException {
     RowContext rows = new RowContext(layout, batch, names, buckets, problems);
     Layout.IdColumn ids = layout.id();
-    boolean keyed = layout.keyProperty() != null;
-    long firstGenerated = keyed || batch.size() == 0 ? 0 : target.leaseIds(batch.size());
+    @Nullable Long firstGenerated = null;
     Map<String, RowLabels> byCell = new HashMap<>();
     for (int row = 0; row < batch.size(); row++) {
       RowLabels own =
           byCell.computeIfAbsent(
               rows.text(layout.labelColumn(), row), cell -> labelsOf(layout, cell));
-      VertexId vertex =
-          keyed && ids != null
-              ? rows.vertex(own.token, ids.column(), row)
-              : names.generated(own.token, firstGenerated + row);
-      if (vertex == null || (ids != null && !define(ids, rows, row, own.identifying, vertex))) {
+      VertexId vertex;
+      if (own.key != Catalog.UNKNOWN) {
+        vertex = rows.keyed(own.token, own.key, row);
+      } else {
+        firstGenerated = firstGenerated == null ? target.leaseIds(batch.size()) : firstGenerated;
+        vertex = names.generated(own.token, firstGenerated + row);
+      }
+      if (vertex == null || (ids != null && !define(ids, rows, row, own.ids, vertex))) {
         continue;
+      }
+      if (layout.labelColumn() != Layout.NO_COLUMN) {
+        rows.noteTypes(row, own.all, own.typed, mapping.rowTypes());
       }
       ByteWriter out = buckets.vertices.add(worker, buckets.of(vertex));
       int start = RecordFormat.begin(out, 0, vertex, RecordFormat.NO_END, rows.origin(row));
       for (int mark : own.marks) {
         SpilledProperties.writeTrue(out, mark);
       }
-      if (keyed) {
+      if (own.key != Catalog.UNKNOWN) {
         SpilledProperties.write(out, names.creationStamp());
       }
-      rows.end(out, start, row);
+      rows.endWithout(own.key, out, start, row);
       for (Unique unique : own.uniques) {
         spillEntry(worker, unique, vertex, layout, rows, row);
       }
@@ -76,21 +95,16 @@ record VertexSink(
   @Override
   public void restart() throws IOException {
     buckets.vertices.close();
-    files.stream()
-        .map(Layout.Vertices::id)
-        .filter(Objects::nonNull)
-        .forEach(ids -> ids.space().clear());
-    spacesOfValues.forEach(IdSpace::clear);
+    mapping.lookups().clear();
+    mapping.rowTypes().clear();
   }
 
   private void spillEntry(
       int worker, Unique unique, VertexId owner, Layout.Vertices layout, RowContext rows, int row)
       throws IOException {
-    int key = layout.keyProperty() == null ? Catalog.UNKNOWN : names.property(layout.keyProperty());
     List<@Nullable Object> values =
         unique.properties().stream()
-            .<@Nullable Object>map(
-                property -> property == key ? owner.keyValue() : rows.value(property, row))
+            .<@Nullable Object>map(property -> rows.value(property, row))
             .toList();
     String breach = unique.breachBy(values, entries.catalog());
     if (breach != null) {
@@ -100,12 +114,11 @@ record VertexSink(
           Entries.columnOf(unique, layout, entries.catalog()),
           breach + ", which the constraint " + unique.name() + " forbids");
     }
-    for (IdSpace space : spacesOfValues) {
-      VertexId id = space.goesBy(unique) ? VertexId.ofValue(0, values.getFirst()) : null;
-      if (id != null) {
-        // The check of entries reports a repeat.
-        var _ = space.define(id.keyValue(), space.name(), owner);
-      }
+    IdTable table = mapping.lookups().tableOf(unique);
+    VertexId id = table == null ? null : VertexId.ofValue(0, values.getFirst());
+    if (table != null && id != null) {
+      // The check of entries reports a repeat.
+      var _ = table.define(id.keyValue(), owner);
     }
     Entries.spill(
         unique,
@@ -118,13 +131,13 @@ record VertexSink(
   }
 
   private static boolean define(
-      Layout.IdColumn ids, RowContext rows, int row, String label, VertexId vertex) {
+      Layout.IdColumn ids, RowContext rows, int row, Naming naming, VertexId vertex) {
     if (!ids.space().mayNeedTable()
-        || (ids.space().constraint() != null && rows.isEmpty(ids.column(), row))) {
+        || (naming.kind() == Naming.Kind.UNIQUE && rows.isEmpty(ids.column(), row))) {
       return true;
     }
     VertexId id = rows.vertex(0, ids.column(), row);
-    if (id != null && !ids.space().define(id.keyValue(), label, vertex)) {
+    if (id != null && !ids.space().table().define(id.keyValue(), vertex)) {
       rows.reject(
           row, ids.column(), RowContext.show(id) + " is used more than once in " + ids.space());
       return false;
@@ -134,8 +147,9 @@ record VertexSink(
 
   private RowLabels labelsOf(Layout.Vertices layout, String cell) {
     List<String> all =
-        Stream.concat(layout.moreLabels().stream(), Stream.of(cell.split(";", -1)))
-            .map(String::strip)
+        Stream.of(List.of(layout.label()), layout.moreLabels(), List.of(cell.split(";", -1)))
+            .flatMap(List::stream)
+            .map(label -> label.equals(layout.label()) ? label : label.strip())
             .filter(label -> !label.isEmpty())
             .distinct()
             .toList();
@@ -145,15 +159,21 @@ record VertexSink(
             ? layout.label()
             : all.contains(space) ? space : names.identifying(all);
     String file = layout.cells().file().name();
-    labels.check(identifying, layout.keyProperty(), file);
-
+    Labels.Identification identity =
+        labels.identify(identifying, layout.idProperty(), space, layout.possibleKeys(), file);
+    if (layout.id() != null) {
+      layout.id().space().addRows(identity.ids());
+    }
     int token = names.label(identifying);
     List<String> seconds = all.stream().filter(label -> !label.equals(identifying)).toList();
     seconds.forEach(label -> labels.checkSecond(label, file));
     return new RowLabels(
-        identifying,
+        all,
         token,
+        identity.key() == null ? Catalog.UNKNOWN : names.property(identity.key()),
+        identity.ids(),
         seconds.stream().mapToInt(label -> names.mark(identifying, label)).toArray(),
-        entries.constraintsOn(Stream.concat(Stream.of(identifying), seconds.stream()).toList()));
+        entries.constraintsOn(all),
+        new BitSet());
   }
 }

@@ -122,6 +122,11 @@ final class ColumnNames {
     return text.matches("(%s|%s%s){0,3}".formatted(ID, patternOf(label), ownKey));
   }
 
+  /** A folded name without the label's at its start. */
+  static String withoutLabel(String text, String label) {
+    return fold(label).isEmpty() ? text : text.replaceFirst("^" + patternOf(label) + "?", "");
+  }
+
   private static String patternOf(String label) {
     return fold(label).replaceFirst("(?<=..)s$", "").replace("account", "(account|acct|acc)")
         + "s?";

@@ -5,7 +5,7 @@ import keystone.bulk.cell.ScalarType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the user says about columns, by name, in whichever files they are.
+ * What the user says about columns, by the names that {@link ColumnFlags} describes.
  *
  * @param types a type's name as a header would give it, or {@code ignore}
  * @param renames the properties that columns are stored as

@@ -1,5 +1,7 @@
 package keystone.bulk.mapping;
 
+import static keystone.bulk.mapping.ColumnFlags.IGNORED;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,22 +9,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.CellParser;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.InferredType;
+import keystone.bulk.cell.ListType;
+import keystone.bulk.cell.NullTexts;
 import keystone.bulk.cell.OwnType;
 import keystone.bulk.cell.ScalarType;
 import keystone.bulk.cell.SeenTypes;
 import keystone.bulk.mapping.Field.Role;
-import org.jspecify.annotations.Nullable;
 
-/** Decides each column's property and type, from its heading and the user's options. */
+/** Decides each column's property and type, from its heading and the user's flags. */
 final class Columns {
-  static final ColumnType IGNORED = _ -> CellParser.IGNORING;
-
   /** Spreadsheets pad rows with empty columns, but a value needs a name to be stored under. */
   private static final CellParser NAMELESS =
       (cell, _, column) -> {
@@ -33,20 +32,24 @@ final class Columns {
         column.addNull();
       };
 
-  private record Owner(boolean ofEdges, String name) {}
+  /**
+   * What all rows of a file are.
+   *
+   * @param name their identifying label or their type; empty if each names its own
+   */
+  record Owner(boolean ofEdges, String name, List<String> moreLabels) {
+    PropertyTypes.Property property(String property) {
+      return new PropertyTypes.Property(ofEdges, name, property);
+    }
+  }
 
-  private final ColumnOptions options;
-  private final Set<String> unusedOptions = new TreeSet<>();
+  private final ColumnFlags flags;
   private final Map<String, InferredType> inferred = new LinkedHashMap<>();
-
-  private final Map<Owner, RowNumbers> rowNumbers = new HashMap<>();
-
+  private final Map<PropertyTypes.Property, RowNumbers> rowNumbers = new HashMap<>();
   private final PropertyTypes propertyTypes = new PropertyTypes();
 
-  Columns(ColumnOptions options) {
-    this.options = options;
-    unusedOptions.addAll(options.types().keySet());
-    unusedOptions.addAll(options.renames().keySet());
+  Columns(ColumnFlags flags) {
+    this.flags = flags;
   }
 
   /** The types that are taken from values, by {@code Label.property}. */
@@ -58,56 +61,24 @@ final class Columns {
     return propertyTypes;
   }
 
-  @Nullable ScalarType idType() {
-    return options.idType();
-  }
-
-  String propertyOf(Field field) {
-    String renamed = option(options.renames(), field);
-    return renamed == null ? field.name() : renamed;
-  }
-
-  /** Whether a flag speaks of the column, so that the user takes its heading for a name. */
-  boolean isMentioned(Field field) {
-    return option(options.types(), field) != null || option(options.renames(), field) != null;
-  }
-
-  @Nullable ColumnType declaredType(Field field) {
-    String name = option(options.types(), field);
-    if (name == null) {
-      return field.type();
-    }
-    ColumnType type;
-    try {
-      type = name.equalsIgnoreCase("ignore") ? IGNORED : Field.typeNamed(name);
-    } catch (BadCell e) {
-      throw new BulkException("--type %s=%s: %s".formatted(field.name(), name, e.getMessage()), e);
-    }
-    if (type == null) {
-      throw new BulkException(
-          "--type "
-              + field.name()
-              + "="
-              + name
-              + ": the types are long, double, boolean, string,"
-              + " date, time, localtime, datetime, localdatetime, duration, lists such as long[],"
-              + " and ignore");
-    }
-    // A flag that only repeats the heading's type must not drop the heading's zone.
-    return !name.contains("{") && type.toString().equals(String.valueOf(field.type()))
-        ? field.type()
-        : type;
-  }
-
   /** Files of one label or edge type share an inferred type, so that they agree. */
   InferredType inferredKeyType(String label, Field field, SeenTypes seenTypes) {
     return inferred.computeIfAbsent(
-        label + "." + propertyOf(field), _ -> new InferredType(field.name(), seenTypes, true));
+        label + "." + flags.propertyOf(field),
+        _ -> new InferredType(flags.nameOf(field), seenTypes, true));
   }
 
-  /** What the cluster's keys of a label are, for a column that declares no type. */
-  SeenTypes keyTypes(String label, String key, Field field) {
-    return propertyTypes.ofUndeclared(new PropertyTypes.Property(false, label, key), field.name());
+  /**
+   * What a column's property holds elsewhere, under each label that all its rows have.
+   *
+   * @param open the user has not chosen the column's type, so the cluster must be asked
+   */
+  SeenTypes seenTypes(Owner owner, String property, Field field, boolean open) {
+    // The rows are then of many labels or types, and what one holds says nothing of another.
+    return owner.name.isEmpty()
+        ? new SeenTypes(flags.nameOf(field))
+        : propertyTypes.ofColumn(
+            owner.property(property), owner.moreLabels, flags.nameOf(field), open);
   }
 
   /**
@@ -117,11 +88,7 @@ final class Columns {
    * @param reserved a property that one of those stands for, or an empty string
    */
   Layout.Cells layOut(
-      Header header,
-      boolean ofEdges,
-      String owner,
-      Map<Integer, ColumnType> special,
-      String reserved) {
+      Header header, Owner owner, Map<Integer, ColumnType> special, String reserved) {
     List<ColumnType> types = new ArrayList<>();
     List<Layout.Property> properties = new ArrayList<>();
     Set<String> seen = new HashSet<>(Set.of(reserved));
@@ -130,75 +97,71 @@ final class Columns {
       if (type == null && field.role() != Role.PROPERTY && field.role() != Role.IGNORE) {
         throw header.failure(BadCell.quote(field.heading()) + " has no use in this file");
       }
-      if (type == null && field.index() == 0 && field.heading().isEmpty() && !isMentioned(field)) {
-        type = rowNumbers.computeIfAbsent(new Owner(ofEdges, owner), _ -> new RowNumbers());
-      }
-      if (type == null && header.file().isUnnamedRange(field.heading()) && !isMentioned(field)) {
-        type = IGNORED;
+      if (type == null && header.mayNumberTheRows(field) && !flags.isMentioned(field)) {
+        type =
+            rowNumbers.computeIfAbsent(
+                owner.property(field.name()), _ -> new RowNumbers(flags.nameOf(field)));
       }
       if (type == null && field.role() == Role.PROPERTY && !field.name().isEmpty()) {
-        type =
-            propertyType(
-                header, new PropertyTypes.Property(ofEdges, owner, propertyOf(field)), field);
+        String property = flags.propertyOf(field);
+        type = propertyType(header, owner, field);
         // Export gives a property of mixed types one typed column for each.
-        boolean repeats = !seen.add(propertyOf(field) + (field.type() == null ? "" : ":" + type));
-        if (!type.equals(IGNORED) && (repeats || propertyOf(field).equals(reserved))) {
-          throw header.failure("two columns hold the property " + propertyOf(field));
+        boolean repeats = !seen.add(property + (field.type() == null ? "" : ":" + type));
+        if (!type.equals(IGNORED) && (repeats || property.equals(reserved))) {
+          throw header.failure("two columns hold the property " + property);
         }
         if (!type.equals(IGNORED)) {
-          properties.add(new Layout.Property(field.index(), propertyOf(field)));
+          properties.add(
+              new Layout.Property(field.index(), property, flags.nameOf(field), isChosen(field)));
+        }
+        if (type instanceof ListType list && !list.equals(field.type())) {
+          type = list.refusingBrackets(flags.nameOf(field));
         }
       }
-      types.add(type != null ? type : field.role() == Role.IGNORE ? IGNORED : _ -> NAMELESS);
+      types.add(
+          withNullTexts(
+              header,
+              field,
+              type != null ? type : field.role() == Role.IGNORE ? IGNORED : _ -> NAMELESS));
     }
     return new Layout.Cells(header.file(), types, properties);
   }
 
-  void refuseUnusedOptions() {
-    if (!unusedOptions.isEmpty()) {
-      throw new BulkException(
-          "--type or --rename names a column that no file has: "
-              + String.join(", ", unusedOptions));
-    }
+  private boolean isChosen(Field field) {
+    return flags.declaredType(field) != null && !flags.isTypedLoosely(field);
   }
 
-  private ColumnType propertyType(Header header, PropertyTypes.Property property, Field field) {
-    ColumnType declared = declaredType(field);
+  private ColumnType withNullTexts(Header header, Field field, ColumnType type) {
+    Set<String> texts = flags.nullTexts(field);
+    return texts.isEmpty() || type.equals(IGNORED)
+        ? type
+        : new NullTexts(
+            type,
+            field.name().isEmpty() ? field.heading() : flags.nameOf(field),
+            texts,
+            header.file().options().choices().quotedNulls());
+  }
+
+  private ColumnType propertyType(Header header, Owner owner, Field field) {
+    ColumnType declared = flags.declaredType(field);
+    if (IGNORED.equals(declared)) {
+      return IGNORED;
+    }
+    String property = flags.propertyOf(field);
+    SeenTypes seenTypes = seenTypes(owner, property, field, !isChosen(field));
     if (declared != null) {
-      if (!declared.equals(IGNORED)) {
-        propertyTypes
-            .ofDeclared(property, field.name())
-            .addDeclared(declared, header.file().name());
-      }
+      seenTypes.add(declared, header.file().name(), isChosen(field));
       return declared;
     }
-    if (property.owner().isEmpty()) {
-      // Its rows are of many labels or types, and what one of them holds says nothing of another.
-      SeenTypes alone = new SeenTypes(property.name(), field.name());
-      return header.file().isTyped(field.index()) ? new OwnType(alone) : ScalarType.STRING;
-    }
-    SeenTypes seenTypes = propertyTypes.ofUndeclared(property, field.name());
     if (header.file().isTyped(field.index())) {
       return new OwnType(seenTypes);
     }
-    if (header.isAnnotated()) {
+    if (header.isAnnotated() || owner.name.isEmpty()) {
       seenTypes.addFound(ScalarType.STRING, header.file().name());
       return ScalarType.STRING;
     }
     return inferred.computeIfAbsent(
-        property.toString(), _ -> new InferredType(field.name(), seenTypes, false));
-  }
-
-  private @Nullable String option(Map<String, String> byColumn, Field field) {
-    for (Map.Entry<String, String> option : byColumn.entrySet()) {
-      boolean exact = option.getKey().equals(field.name());
-      if (exact
-          || (!byColumn.containsKey(field.name())
-              && option.getKey().equalsIgnoreCase(field.name()))) {
-        unusedOptions.remove(option.getKey());
-        return option.getValue();
-      }
-    }
-    return null;
+        owner.property(property).toString(),
+        _ -> new InferredType(flags.nameOf(field), seenTypes, false));
   }
 }

@@ -33,8 +33,12 @@ final class EndColumns {
     }
   }
 
-  /** One end's label, that label's key, and the column that the flag names. */
-  record End(String label, @Nullable String key, @Nullable String column) {
+  /** One end's label, that label's key, and what the flag says of it. */
+  record End(String label, @Nullable String key, LabelColumn flag) {
+    @Nullable String column() {
+      return flag.column();
+    }
+
     boolean isNamedBy(Field field) {
       return ColumnNames.isNamedAfter(field.name(), label);
     }
@@ -83,8 +87,8 @@ final class EndColumns {
   }
 
   Choice find() {
-    if (from.column != null && to.column != null) {
-      return new Choice(from.column, to.column);
+    if (from.column() != null && to.column() != null) {
+      return new Choice(from.column(), to.column());
     }
     if (header.fields().size() < 2) {
       throw header.failure(
@@ -92,11 +96,11 @@ final class EndColumns {
               .formatted(header.headings()));
     }
     List<Pair> pairs = pairs();
-    if (from.column != null) {
-      return new Choice(from.column, opposite(header.named(from.column), to, pairs).name());
+    if (from.column() != null) {
+      return new Choice(from.column(), opposite(header.named(from.column()), to, pairs).name());
     }
-    if (to.column != null) {
-      return new Choice(opposite(header.named(to.column), from, pairs).name(), to.column);
+    if (to.column() != null) {
+      return new Choice(opposite(header.named(to.column()), from, pairs).name(), to.column());
     }
     Pair pair = onlyReading(pairs);
     if (pair == null) {
@@ -141,7 +145,7 @@ final class EndColumns {
           "it has %s twice, and the second may be a join's copy of the first. Name each end's column, as in %s. If those two are the ends, give their name for both"
               .formatted(
                   BadCell.quote(one.heading()),
-                  flagFor(to.column == null ? List.of(one, other) : List.of(other, one))));
+                  flagFor(to.column() == null ? List.of(one, other) : List.of(other, one))));
     }
   }
 
@@ -316,10 +320,10 @@ final class EndColumns {
     return "--edges %s:%s.%s:%s.%s=FILES"
         .formatted(
             type,
-            from.label,
-            Objects.requireNonNullElse(from.column, ends.get(0).name()),
-            to.label,
-            Objects.requireNonNullElse(to.column, ends.get(1).name()));
+            from.flag.label(),
+            Objects.requireNonNullElse(from.column(), ends.get(0).name()),
+            to.flag.label(),
+            Objects.requireNonNullElse(to.column(), ends.get(1).name()));
   }
 
   private BulkException refusal(List<Pair> pairs) {

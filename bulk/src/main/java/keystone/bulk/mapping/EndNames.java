@@ -55,6 +55,21 @@ record EndNames(Kind kind, List<String> starts, List<String> ends) {
                 .map(at -> name.substring(0, at) + name.substring(at + word.length())));
   }
 
+  static boolean isEndWord(String word) {
+    return allWords().anyMatch(word::equals);
+  }
+
+  /** The rest of a folded name, for each such word that it starts with. */
+  static Stream<String> afterEndWord(String name) {
+    return allWords()
+        .filter(word -> word.length() > 1 && name.startsWith(word))
+        .map(word -> name.substring(word.length()));
+  }
+
+  private static Stream<String> allWords() {
+    return ALL.stream().flatMap(names -> Stream.concat(names.starts.stream(), names.ends.stream()));
+  }
+
   private static EndNames of(Kind kind, String starts, String ends) {
     return new EndNames(kind, words(starts), words(ends));
   }

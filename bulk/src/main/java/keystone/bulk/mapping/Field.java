@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One column's heading: a plain name, or neo4j-admin's {@code name:TYPE(space){options}}.
  *
+ * @param owner the label or edge type that its file's flag names, or an empty string
  * @param name what flags and messages call it; empty for a heading such as {@code :ID}
  * @param type null unless the heading declares one
  * @param space the set of ids that an id column belongs to; empty for the default one
  * @param label from an id column's {@code label} option
  */
 record Field(
+    String owner,
     int index,
     String heading,
     String name,
@@ -48,16 +50,24 @@ record Field(
       Pattern.compile("[:\uFF1A]\\s*([A-Za-z_]+)\\s*([\\p{Ps}\\p{Pe}]|$)");
   private static final Pattern OPTION = Pattern.compile("([\\w-]+)\\s*:\\s*['\"]?([^'\"]*)['\"]?");
 
+  static Field plain(String owner, int index, String heading, String name) {
+    return new Field(owner, index, heading, name, Role.PROPERTY, null, "", null);
+  }
+
+  static int indexOf(@Nullable Field field) {
+    return field == null ? Layout.NO_COLUMN : field.index;
+  }
+
   /**
    * Reads a heading. One whose suffix is no known role or type is a plain name, colon and all.
    *
    * @throws BadCell if it has an option that would be ignored
    */
-  static Field parse(int index, String heading) {
+  static Field parse(String owner, int index, String heading) {
     Matcher parts = ANNOTATED.matcher(heading);
     Role role = parts.matches() ? roleNamed(parts.group(2)) : null;
     if (role == null && !(parts.matches() && typeNamed(parts.group(2)) != null)) {
-      return new Field(index, heading, heading, Role.PROPERTY, null, "", null);
+      return plain(owner, index, heading, heading);
     }
     String name = parts.group(1).strip();
     String options = Objects.requireNonNullElse(parts.group(4), "");
@@ -66,7 +76,14 @@ record Field(
         throw new BadCell("only a column of ids has an id space");
       }
       return new Field(
-          index, heading, name, Role.PROPERTY, typeNamed(parts.group(2) + options), "", null);
+          owner,
+          index,
+          heading,
+          name,
+          Role.PROPERTY,
+          typeNamed(parts.group(2) + options),
+          "",
+          null);
     }
     Map<String, String> given = options(options, "id-type", "label");
     String idType = given.get("id-type");
@@ -75,7 +92,7 @@ record Field(
       throw new BadCell("ids are of the type long or string");
     }
     String space = Objects.requireNonNullElse(parts.group(3), "");
-    return new Field(index, heading, name, role, type, space, given.get("label"));
+    return new Field(owner, index, heading, name, role, type, space, given.get("label"));
   }
 
   /**
@@ -103,14 +120,6 @@ record Field(
       return list ? new ListType(zoned) : zoned;
     }
     return list ? new ListType(item) : item;
-  }
-
-  /** Tells the user how to say what kind of key this column of ids holds. */
-  String howToDeclare() {
-    return "Say which the column holds, with "
-        + (role == Role.PROPERTY
-            ? "--type %s=long or --type %s=string".formatted(name, name)
-            : "{id-type:long} or {id-type:string} at the end of its heading");
   }
 
   /** Whether the heading asks for something that would be ignored, or is mistyped. */

@@ -17,11 +17,11 @@ public final class Fingerprint {
   public static String of(ImportRequest request, Mapping mapping) {
     StringBuilder plan = new StringBuilder();
     plan.append(List.of(request.reading(), request.columns(), request.skipDanglingEdges()));
-    mapping.spaces().forEach(space -> plan.append(List.of(space, space.idType())));
+    mapping.lookups().spaces().forEach(space -> plan.append(List.of(space, space.idType())));
     for (Layout.Vertices file : mapping.vertices()) {
       plan.append(
           Arrays.asList(
-              file.label(), file.moreLabels(), file.id(), file.keyProperty(), describe(file)));
+              file.label(), file.moreLabels(), file.id(), file.idProperty(), describe(file)));
     }
     for (Layout.Edges file : mapping.edges()) {
       plan.append(List.of(file.type(), file.from(), file.to(), describe(file)));

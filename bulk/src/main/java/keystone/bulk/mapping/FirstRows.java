@@ -15,6 +15,7 @@ import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.Cell;
 import keystone.bulk.cell.CellParser;
 import keystone.bulk.cell.ColumnType;
+import keystone.bulk.cell.NullTexts;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.InputFile;
@@ -259,7 +260,10 @@ final class FirstRows {
     if (file.bufferBytes() > Table.USUAL_BUFFER_BYTES) {
       return null;
     }
-    List<ColumnType> types = Collections.nCopies(header.fields().size(), _ -> AS_TEXT);
+    List<ColumnType> types =
+        Collections.nCopies(
+            file.header().size(),
+            new NullTexts(_ -> AS_TEXT, "", file.options().nullTexts(), true));
     try (Table table = file.open()) {
       Table.Chunk chunk = table.next();
       return chunk == null ? null : chunk.parse(types, new Problems());

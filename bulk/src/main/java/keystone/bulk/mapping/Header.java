@@ -1,6 +1,7 @@
 package keystone.bulk.mapping;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
@@ -15,10 +16,25 @@ import org.jspecify.annotations.Nullable;
  *     text
  */
 record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
-  static Header of(InputFile file) {
+  /** An id column that only neo4j-admin's files have. A name such as {@code osm:id} is none. */
+  private static final Pattern ADMINS_ID =
+      Pattern.compile(
+          "(?s).*:\\s*(ID|(?i:START_ID|END_ID|ID\\s*[({].*))\\s*([({].*)?|\\s*:\\s*(?i:ID)");
+
+  private static final Pattern PREFIXED = Pattern.compile("\\w+:\\w+");
+
+  /** Takes the label or edge type that the file's flag names, or an empty string. */
+  static Header of(InputFile file, String owner) {
     List<String> headings = file.header();
+    Boolean annotations =
+        headings.stream().anyMatch(ADMINS_ID.asMatchPredicate())
+            ? Boolean.TRUE
+            : file.options().choices().annotations();
+    boolean onlyNames = Boolean.FALSE.equals(annotations);
     List<Field> fields =
-        IntStream.range(0, headings.size()).mapToObj(index -> field(file, index)).toList();
+        IntStream.range(0, headings.size())
+            .mapToObj(index -> field(file, owner, index, onlyNames))
+            .toList();
     Header header =
         new Header(
             file,
@@ -28,7 +44,14 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
       throw header.failure("it has no columns");
     }
     for (Field field : header.fields) {
-      if (header.isAnnotated() && field.hasUnknownAnnotation()) {
+      if (annotations == null && header.mayBeAllName(field)) {
+        throw header.failure(
+            "cannot tell whether %s is a name, or ends in a role or type of neo4j-admin's. Pass --no-annotations if it is a name, and otherwise --annotations"
+                .formatted(BadCell.quote(field.heading())));
+      }
+    }
+    for (Field field : header.fields) {
+      if (header.isAnnotated() && !onlyNames && field.hasUnknownAnnotation()) {
         throw header.failure(
             "the type in "
                 + BadCell.quote(field.heading())
@@ -38,20 +61,53 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
     return header;
   }
 
-  private static Field field(InputFile file, int index) {
+  private static Field field(InputFile file, String owner, int index, boolean onlyNames) {
     String heading = file.header().get(index);
     if (index == 0 && heading.isEmpty()) {
       // Flags call it as messages do, by its number.
-      return new Field(index, heading, "1", Role.PROPERTY, null, "", null);
+      return Field.plain(owner, index, heading, "1");
+    }
+    if (file.isFromFolder(index) || (onlyNames && !heading.startsWith(":"))) {
+      return Field.plain(owner, index, heading, heading);
     }
     try {
-      return Field.parse(index, heading);
+      return Field.parse(owner, index, heading);
     } catch (BadCell e) {
       throw new BulkException(
           "%s, header, column %s: %s"
               .formatted(file.name(), BadCell.quote(heading), e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * As {@code rdfs:label} may be. So may {@code dc:date}, where the column has a type of its own or
+   * stands beside {@code dc:title}.
+   */
+  private boolean mayBeAllName(Field field) {
+    if (field.name().isEmpty() || field.heading().endsWith(":IGNORE")) {
+      return false;
+    }
+    return field.role() != Role.PROPERTY
+        || (field.type() != null
+            && (file.isTyped()
+                || fields.stream()
+                    .anyMatch(other ->
+                        other.type() == null && PREFIXED.matcher(other.name()).matches())));
+  }
+
+  /** Without what folders add to a text file, which is no sign that its first line is a header. */
+  Header asWritten() {
+    return new Header(
+        file,
+        fields.stream().filter(f -> file.isTyped() || !file.isFromFolder(f.index())).toList(),
+        isAnnotated);
+  }
+
+  /** Whether the column has no name, as that in which pandas and R number the rows. */
+  boolean mayNumberTheRows(Field field) {
+    return (field.index() == 0 && field.heading().isEmpty())
+        || file.isUnnamedRange(field.heading());
   }
 
   @Nullable Field withRole(Role role) {
@@ -96,6 +152,12 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
   String headings() {
     return String.join(
         ", ", fields.stream().map(f -> BadCell.quote(f.heading())).limit(20).toList());
+  }
+
+  BulkException lacksFlag(String what, String example) {
+    return failure(
+        "name %s, as in %s=%s. If the file starts with a title, pass --skip-lines"
+            .formatted(what, example, file.name()));
   }
 
   BulkException failure(String problem) {

@@ -1,7 +1,7 @@
 package keystone.bulk.mapping;
 
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
 import org.jspecify.annotations.Nullable;
@@ -15,40 +15,46 @@ final class KeyColumn {
 
   private final Header header;
   private final String label;
-  private final Columns columns;
+  private final ColumnFlags flags;
   private final FirstRows rows;
 
-  KeyColumn(Header header, String label, Columns columns) {
+  KeyColumn(Header header, String label, ColumnFlags flags) {
     this.header = header;
     this.label = label;
-    this.columns = columns;
+    this.flags = flags;
     this.rows = new FirstRows(header);
   }
 
+  static boolean isUsual(String name) {
+    return name.equalsIgnoreCase(USUAL_KEY);
+  }
+
   /**
-   * The column named like the label's key, or for a label without one "id", or else the first.
+   * The column named like the label's key or a unique property, or for a label without any "id", or
+   * else the first.
    *
+   * @param declared as {@link Labels#idProperties}
    * @param ofSeveral more files follow, so this one may be only their header
    */
-  Field find(@Nullable String declaredKey, boolean ofSeveral) {
-    String wanted = Objects.requireNonNullElse(declaredKey, USUAL_KEY);
+  Field find(List<String> declared, boolean ofSeveral) {
+    List<String> wanted = declared.isEmpty() ? List.of(USUAL_KEY) : declared;
     Field key =
         header.fields().stream()
-            .filter(field -> columns.propertyOf(field).equalsIgnoreCase(wanted))
-            .findFirst()
+            .filter(field -> wanted.stream().anyMatch(flags.propertyOf(field)::equalsIgnoreCase))
+            .min(Comparator.comparing(field -> !isUsual(flags.propertyOf(field))))
             .orElse(null);
     Field first = header.fields().getFirst();
     boolean named = key != null || isNamedLikeAKey(first);
     // Such a name makes the line a header, even if other columns are named after years.
     Field value = rows.headedByValue(named ? List.of(first) : header.withoutRowNumbers());
-    if (value != null && !columns.isMentioned(value) && !ColumnNames.isRowNumber(value.heading())) {
+    if (value != null && !flags.isMentioned(value) && !ColumnNames.isRowNumber(value.heading())) {
       throw rows.looksLikeData(value, flagFor(key == null ? first : key));
     }
     if (named) {
       refuseRowWithName(key == null ? first : key);
     }
     if (key != null) {
-      if (isNamedLikeAKey(key) && !key.name().equals(declaredKey)) {
+      if (isNamedLikeAKey(key) && !declared.contains(key.name())) {
         requireHeader(key, ofSeveral);
       }
       return key;
@@ -131,7 +137,9 @@ final class KeyColumn {
             .formatted(
                 BadCell.quote(first.heading()),
                 flagFor(likelyKey),
-                first.heading().isEmpty() ? "--rename 1=id" : flagFor(first)));
+                first.heading().isEmpty()
+                    ? "--rename " + flags.nameOf(first) + "=id"
+                    : flagFor(first)));
   }
 
   private List<Field> namedAfterLabel() {
@@ -165,7 +173,7 @@ final class KeyColumn {
   private boolean isDeclaredAHeader() {
     return header.file().isTyped()
         || header.fields().stream()
-            .anyMatch(field -> field.type() != null || columns.isMentioned(field));
+            .anyMatch(field -> field.type() != null || flags.isMentioned(field));
   }
 
   /**

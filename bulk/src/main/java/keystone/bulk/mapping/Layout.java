@@ -14,8 +14,13 @@ public sealed interface Layout {
 
   Cells cells();
 
-  /** A column that is stored as a property. */
-  record Property(int column, String name) {}
+  /**
+   * A column that holds a property, which may be the key.
+   *
+   * @param flagName what a flag calls it
+   * @param chosen the user has said what type it has
+   */
+  record Property(int column, String name, String flagName, boolean chosen) {}
 
   /** How to parse every column, and which hold properties. */
   record Cells(InputFile file, List<ColumnType> types, List<Property> properties) {
@@ -28,27 +33,34 @@ public sealed interface Layout {
     public void report(Problems problems, long line, int column, String message) {
       problems.add(file.name(), line, Problems.columnName(file.header(), column), message);
     }
-
-    /** Tells the user how to say what kind of key a column holds. */
-    public String howToDeclare(int column) {
-      return Field.parse(column, file.header().get(column)).howToDeclare();
-    }
   }
 
   /**
    * A column that names a vertex.
    *
    * @param declared the user has said whether a cell such as 7 is the integer or the text
+   * @param howToDeclare tells the user how to say that
    */
-  record IdColumn(int column, IdSpace space, boolean declared) {}
+  record IdColumn(int column, IdSpace space, boolean declared, String howToDeclare) {}
+
+  /** What made a column the one with a file's ids. */
+  enum IdChoice {
+    /** It is headed {@code :ID}. */
+    HEADING,
+    /** The flag names it, or it is called id. */
+    NAME,
+    /** The import found no better one, or there is none. */
+    IMPORT
+  }
 
   /**
    * A file of vertices.
    *
    * @param label the identifying label; empty if each row takes one from the label column, or none
    * @param moreLabels further labels of every row
-   * @param id null if edges cannot refer to these vertices
-   * @param keyProperty the key that the id column holds, or null if keys are generated
+   * @param id null if edges cannot refer to these vertices by it
+   * @param idProperty the property that the id column holds, or null
+   * @param possibleKeys the properties from which a label's declared key may be taken
    */
   record Vertices(
       Cells cells,
@@ -56,7 +68,9 @@ public sealed interface Layout {
       List<String> moreLabels,
       int labelColumn,
       @Nullable IdColumn id,
-      @Nullable String keyProperty)
+      IdChoice idChoice,
+      @Nullable String idProperty,
+      List<String> possibleKeys)
       implements Layout {}
 
   /**

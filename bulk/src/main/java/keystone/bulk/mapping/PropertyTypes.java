@@ -1,25 +1,25 @@
 package keystone.bulk.mapping;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.SeenTypes;
+import keystone.bulk.cell.Sightings;
 import keystone.bulk.crew.Crew;
 import keystone.model.io.ByteReader;
+import keystone.model.read.Limit;
 
 /** Compares the types that an import would give its properties with those that they have. */
 final class PropertyTypes {
-  /**
-   * A property of one label or edge type.
-   *
-   * @param owner empty if the rows name their own labels or types
-   */
+  /** A property of the vertices that have a label, first or not, or of one type's edges. */
   record Property(boolean ofEdges, String owner, String name) {
     @Override
     public String toString() {
@@ -27,23 +27,37 @@ final class PropertyTypes {
     }
   }
 
-  private final Map<Property, SeenTypes> all = new LinkedHashMap<>();
+  private final Map<Property, Sightings> all = new LinkedHashMap<>();
+  private final Map<Property, SeenTypes> columns = new HashMap<>();
   private final Set<Property> unanswered = new LinkedHashSet<>();
 
-  SeenTypes ofDeclared(Property property, String column) {
-    return all.computeIfAbsent(property, _ -> new SeenTypes(property.toString(), column));
+  /**
+   * For a column whose rows have the property under further labels too.
+   *
+   * @param column what {@code --type} calls it
+   * @param open the user has not chosen its type, so the cluster must be asked
+   */
+  SeenTypes ofColumn(Property property, List<String> moreLabels, String column, boolean open) {
+    SeenTypes seen = columns.computeIfAbsent(property, _ -> new SeenTypes(column));
+    Stream.concat(Stream.of(property.owner), moreLabels.stream())
+        .forEach(
+            owner -> seen.include(of(new Property(property.ofEdges, owner, property.name), open)));
+    return seen;
   }
 
-  /** For a column whose type the user has left open, so that the cluster must be asked. */
-  SeenTypes ofUndeclared(Property property, String column) {
-    unanswered.add(property);
-    return ofDeclared(property, column);
+  Sightings of(Property property, boolean open) {
+    Sightings sightings = all.computeIfAbsent(property, _ -> new Sightings(property.toString()));
+    if (open && !sightings.hasStored()) {
+      unanswered.add(property);
+    }
+    return sightings;
   }
 
   /** The leader asks the cluster about the properties of which it has shown no value yet. */
   void lookUp(ImportTarget target, Crew crew) {
     List<Property> asked = List.copyOf(unanswered);
-    Map<Property, Set<ColumnType>> stored = crew.leads() ? StoredTypes.of(asked, target) : Map.of();
+    Map<Property, Set<ColumnType>> stored =
+        crew.leads() ? StoredTypes.of(asked, Limit.NONE, target) : Map.of();
     stored.forEach(this::addStored);
     crew.pool(
         out -> {
@@ -63,11 +77,11 @@ final class PropertyTypes {
     }
   }
 
-  private static ColumnType readType(ByteReader in) {
+  static ColumnType readType(ByteReader in) {
     return Objects.requireNonNull(Field.typeNamed(in.readString()));
   }
 
   void requireAgreement() {
-    all.values().forEach(SeenTypes::requireOneFamily);
+    all.values().forEach(Sightings::requireOneFamily);
   }
 }

@@ -16,19 +16,25 @@ import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves out a first column without a heading, in which pandas and R number the rows. It refuses
- * numbers that do not count up by ones from 0 or 1, since those may be ids. The files of one label
- * or type share it, since a table that is written in parts goes on counting.
+ * Leaves out a first column without a heading, or an index without a name, in which pandas and R
+ * number the rows. It refuses numbers that do not count up by ones from 0 or 1, since those may be
+ * ids. The files of one label or type share it, since a table that is written in parts goes on
+ * counting.
  */
 public final class RowNumbers implements ColumnType {
-  private static final String REFUSAL =
-      "the header gives this column no name, and it holds no row number. Name it with"
-          + " --rename 1=NAME, or leave it out with --type 1=ignore";
+  private final String refusal;
 
   /** The first number of each chunk, and where it stands. */
   private final Map<Long, String> firsts = new ConcurrentSkipListMap<>();
 
   private final Set<Long> lasts = ConcurrentHashMap.newKeySet();
+
+  /** Takes what flags call the column. */
+  RowNumbers(String column) {
+    refusal =
+        "the header gives this column no name, and it holds no row number. Name it with --rename %1$s=NAME, or leave it out with --type %1$s=ignore"
+            .formatted(column);
+  }
 
   @Override
   public CellParser newParser(String file) {
@@ -57,7 +63,7 @@ public final class RowNumbers implements ColumnType {
   public void requireNoJump() {
     firsts.forEach((first, place) -> {
       if (!isStart(first) && !lasts.contains(first - 1)) {
-        throw new BulkException("%s, column 1 (%d): %s".formatted(place, first, REFUSAL));
+        throw new BulkException("%s, column 1 (%d): %s".formatted(place, first, refusal));
       }
     });
   }
@@ -91,7 +97,7 @@ public final class RowNumbers implements ColumnType {
         previous = number;
         previousLine = line;
         if (!counts) {
-          throw new BadCell(REFUSAL);
+          throw new BadCell(refusal);
         }
       }
       column.addNull();

@@ -35,7 +35,11 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
           .build(rows, new CharArrayReader(piece.chars(), 0, piece.length()))
           .forEach(_ -> {});
     } catch (CsvParseException e) {
-      problems.add(file, rows.line, rows.columnName(rows.fields), causeOf(e));
+      problems.add(
+          file,
+          rows.line,
+          rows.columnName(rows.fields),
+          causeOf(e) + (hasEscapedQuote() ? ". " + BackslashEscapes.ADVICE : ""));
     }
     return rows.toBatch();
   }
@@ -43,6 +47,10 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
   @Override
   public long lengthChars() {
     return piece.chars().length;
+  }
+
+  private boolean hasEscapedQuote() {
+    return BackslashEscapes.mayBeIn(piece.chars(), piece.length(), options);
   }
 
   static String causeOf(CsvParseException failure) {
@@ -67,7 +75,6 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     private final ValueColumn[] columns;
     private final LongArrayList lines;
     private final Cell cell = new Cell(options.numbers(), delimiter);
-    private final boolean hasNullTexts = !options.nullTexts().isEmpty();
 
     private final RepeatedHeaders repeats;
     private final ObjIntConsumer<Cell> parser = this::parse;
@@ -123,11 +130,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
 
     private void parse(Cell cell, int column) {
       try {
-        if (hasNullTexts && options.nullTexts().contains(cell.trimmed())) {
-          columns[column].addNull();
-        } else {
-          parsers[column].parse(cell, line, columns[column]);
-        }
+        parsers[column].parse(cell, line, columns[column]);
       } catch (BadCell e) {
         if (badCell == null) {
           badCell = e;

@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
@@ -30,8 +31,9 @@ final class CsvTable implements Table {
    *
    * @param padded a space follows each delimiter, so spaces around a field are not part of it
    * @param alone the file has nothing after its header
+   * @param named a line before the header names the delimiter
    */
-  record Format(List<String> header, char delimiter, boolean padded, boolean alone) {
+  record Format(List<String> header, char delimiter, boolean padded, boolean alone, boolean named) {
     boolean isPlainlyHeader(List<String> row) {
       return hasSameNames(row) || hasField(row, ID_COLUMN);
     }
@@ -135,7 +137,11 @@ final class CsvTable implements Table {
         text.mark(1);
         format =
             new Format(
-                names, found, !options.exported() && isPadded(first, found), text.read() < 0);
+                names,
+                found,
+                !options.exported() && isPadded(first, found),
+                text.read() < 0,
+                namedDelimiter != null);
         text.reset();
         if (line > headerLine + 1) {
           DoubtfulRecord.requireOneHeader(first, format, options, name, headerLine);
@@ -148,7 +154,9 @@ final class CsvTable implements Table {
       if (format.header.isEmpty()) {
         throw new BulkException(name + " is empty: it needs at least a header line");
       }
-      cutter = new RecordCutter(name, text, format, line, options);
+      Reader rows =
+          options.choices().backslashEscapes() ? new BackslashEscapes(text, format) : text;
+      cutter = new RecordCutter(name, rows, format, line, options);
     } catch (IOException | RuntimeException e) {
       file.close();
       throw explain(e);

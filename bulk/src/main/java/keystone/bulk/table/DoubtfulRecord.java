@@ -4,9 +4,8 @@ import java.util.List;
 import keystone.bulk.BulkException;
 
 /**
- * A record of several lines that reads as several rows if quotes are text. Databases write files
- * with tabs, bars or one column that way, whereas those with commas or semicolons are CSV, which
- * always quotes.
+ * A record of several lines that reads as several rows if quotes are text. Two stray quotes in a
+ * file that does not quote its cells would swallow the rows between them.
  */
 final class DoubtfulRecord {
   private DoubtfulRecord() {}
@@ -14,14 +13,12 @@ final class DoubtfulRecord {
   /** Refuses such a row, unless the user has said what quotes mean. */
   static void requireOneRow(
       CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
-    boolean isCsv =
-        format.header().size() != 1 && (format.delimiter() == ',' || format.delimiter() == ';');
-    if (!isCsv && options.quoting() == null && mayBeRows(record, format, false)) {
+    if (options.quoting() == null && mayBeRows(record, format, false)) {
       throw refusal(file, line);
     }
   }
 
-  /** The same whatever the delimiter, for a header: its quote may be a slip of whoever typed it. */
+  /** The same for a header: its quote may be a slip of whoever typed it. */
   static void requireOneHeader(
       CharSequence record, CsvTable.Format format, ReadOptions options, String file, long line) {
     if (options.quoting() == null && mayBeRows(record, format, true)) {

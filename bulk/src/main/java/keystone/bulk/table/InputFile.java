@@ -33,7 +33,7 @@ public final class InputFile {
   private final CsvTable.@Nullable Format format;
   private final List<String> indexNames;
   private final boolean hasUnnamedRange;
-  private final int typedColumns;
+  private final List<FolderColumns.Folder> folders;
   private final long estimatedBytes;
   private final long bufferBytes;
   private @Nullable List<ParquetSpan> spans;
@@ -46,16 +46,16 @@ public final class InputFile {
     this.path = path;
     this.options = options;
     this.inherited = inherited;
-    try (Table table = open()) {
+    try (Table table = openWithoutFolders()) {
       this.estimatedBytes = Files.size(path) * (endsWith(".gz") || isTyped() ? EXPANSION : 1);
-      this.header = table.header();
+      this.folders = options.exported() ? List.of() : FolderColumns.above(path, table.header());
+      this.header = withFolders(table).header();
       this.bufferBytes = table.bufferBytes();
       this.format = table instanceof CsvTable csv ? csv.format() : null;
       ParquetTable parquet = table instanceof ParquetTable typed ? typed : null;
       this.spans = parquet == null ? null : parquet.spans();
       this.indexNames = parquet == null ? List.of() : parquet.indexNames();
       this.hasUnnamedRange = parquet != null && parquet.implies(PandasFooter.UNNAMED_INDEX);
-      this.typedColumns = parquet == null ? 0 : parquet.typedColumns();
     } catch (IOException e) {
       throw unreadable(path, e);
     }
@@ -88,6 +88,10 @@ public final class InputFile {
     return bufferBytes;
   }
 
+  public ReadOptions options() {
+    return options;
+  }
+
   public int maxRowChars() {
     return options.maxRowChars();
   }
@@ -116,11 +120,7 @@ public final class InputFile {
 
   /** What the names of its folders add to its rows. */
   public List<String> folderValues() {
-    return isTyped()
-        ? ImpliedColumn.ofFolders(path, options.nullTexts()).stream()
-            .map(column -> String.valueOf(column.values().apply(0)))
-            .toList()
-        : List.of();
+    return folders.stream().map(FolderColumns.Folder::text).toList();
   }
 
   /** Reads a whole file, for its CRC-32C. */
@@ -161,7 +161,11 @@ public final class InputFile {
 
   /** Whether this column has. One that comes from the name of a folder has none. */
   public boolean isTyped(int column) {
-    return column < typedColumns;
+    return isTyped() && !isFromFolder(column);
+  }
+
+  public boolean isFromFolder(int column) {
+    return column >= header.size() - folders.size();
   }
 
   /** Whether the file's writer says that this column identifies the rows. */
@@ -180,6 +184,14 @@ public final class InputFile {
   }
 
   public Table open() {
+    return withFolders(openWithoutFolders());
+  }
+
+  private Table withFolders(Table table) {
+    return folders.isEmpty() ? table : new FolderColumns(table, name(), folders);
+  }
+
+  private Table openWithoutFolders() {
     try {
       return isTyped()
           ? new ParquetTable(path, options.nullTexts(), spans)

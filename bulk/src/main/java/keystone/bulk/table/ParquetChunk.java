@@ -3,10 +3,8 @@ package keystone.bulk.table;
 import java.util.Arrays;
 import java.util.List;
 import keystone.bulk.cell.BadCell;
-import keystone.bulk.cell.Cell;
 import keystone.bulk.cell.CellParser;
 import keystone.bulk.cell.ColumnType;
-import keystone.bulk.cell.NumberStyle;
 import keystone.model.column.ValueColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +27,6 @@ record ParquetChunk(
           Object value = cells.get(row * parsers.length + column);
           if (value == null) {
             columns[column].addNull();
-          } else if (value instanceof ImpliedColumn.Untyped(String text)) {
-            parsers[column].parse(
-                new Cell(NumberStyle.PLAIN).set(text), firstRow + row, columns[column]);
           } else {
             parsers[column].take(value, firstRow + row, columns[column]);
           }

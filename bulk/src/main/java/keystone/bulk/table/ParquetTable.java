@@ -23,7 +23,6 @@ final class ParquetTable implements Table {
   private final ParquetFileReader file;
   private final List<String> header = new ArrayList<>();
   private final List<String> indexNames;
-  private final int typedColumns;
   private final ParquetValues[] values;
   private final List<ImpliedColumn> implied = new ArrayList<>();
   private final List<ParquetSpan> spans;
@@ -52,8 +51,6 @@ final class ParquetTable implements Table {
           .forEach(column -> header.add(Objects.requireNonNull(column.name())));
       values = valuesOf(footer, pandas, nullTexts);
       pandas.ranges(footer.numRows()).forEach(this::addUnlessStored);
-      typedColumns = header.size();
-      ImpliedColumn.ofFolders(path, nullTexts).forEach(this::addUnlessStored);
     } catch (IOException | RuntimeException e) {
       throw unreadable(name, e);
     }
@@ -87,11 +84,6 @@ final class ParquetTable implements Table {
 
   List<String> indexNames() {
     return indexNames;
-  }
-
-  /** The others come from the names of folders. */
-  int typedColumns() {
-    return typedColumns;
   }
 
   boolean implies(String heading) {

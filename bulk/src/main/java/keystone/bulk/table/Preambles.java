@@ -33,6 +33,9 @@ final class Preambles {
   /** The line that names the delimiter and has yet to be followed by a header, or 0. */
   private long lineAwaitingHeader;
 
+  /** That line has a row's width, and nothing shows that this file's writer puts such lines. */
+  private boolean mayBeARow;
+
   Preambles(String file, CsvTable.Format format, ReadOptions options) {
     this.format = format;
     this.file = file;
@@ -76,6 +79,11 @@ final class Preambles {
     if (mayNameIt && delimiterLine.matcher(CharBuffer.wrap(chars, from, to - from)).matches()) {
       finish();
       lineAwaitingHeader = line;
+      mayBeARow =
+          !format.named()
+              && from == start
+              && chars[from] != '"'
+              && to - from - "sep=".length() >= format.header().size() - 1;
       from = to;
     } else if (lineAwaitingHeader > 0) {
       expectHeader(new String(chars, from, Math.max(0, to - from)));
@@ -94,9 +102,13 @@ final class Preambles {
   }
 
   static BulkException noHeaderAfter(String file, long line) {
+    return doubt(file, line, "no header follows it");
+  }
+
+  private static BulkException doubt(String file, long line, String reason) {
     return new BulkException(
-        "%s, line %d: cannot tell whether this line names the delimiter or is a row, since no header follows it. Remove it, or if it is a row, put its first cell in quotes"
-            .formatted(file, line));
+        "%s, line %d: cannot tell whether this line names the delimiter or is a row, since %s. Remove it, or if it is a row, put its first cell in quotes"
+            .formatted(file, line, reason));
   }
 
   private void expectHeader(String record) {
@@ -105,6 +117,9 @@ final class Preambles {
     }
     if (!format.isRepeatedIn(record, options)) {
       finish();
+    }
+    if (mayBeARow) {
+      throw doubt(file, lineAwaitingHeader, "it has the header's width");
     }
     lineAwaitingHeader = 0;
   }

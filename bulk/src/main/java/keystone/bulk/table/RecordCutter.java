@@ -154,7 +154,11 @@ final class RecordCutter {
 
   private BulkException unclosedQuote() {
     return failure(
-        openQuoteLine, "a quote is opened and never closed. If quotes are text, pass --no-quotes");
+        openQuoteLine,
+        "a quote is opened and never closed. If quotes are text, pass --no-quotes"
+            + (BackslashEscapes.mayBeIn(buffer, length, options)
+                ? ". " + BackslashEscapes.ADVICE
+                : ""));
   }
 
   private BulkException failure(int lineInBuffer, String message) {

@@ -25,7 +25,8 @@ final class FormatFlags {
       paramLabel = "COLUMN=TYPE",
       description = {
         "Read a column as long, double, boolean, string, date, time, localtime, datetime,"
-            + " localdatetime or duration, or as a list such as long[]; or ignore it."
+            + " localdatetime or duration, or as a list such as long[]; or ignore it. Here and in --rename and"
+            + " --null-text, LABEL.COLUMN or TYPE.COLUMN names it in only those files."
       })
   private Map<String, String> types = new LinkedHashMap<>();
 
@@ -55,6 +56,20 @@ final class FormatFlags {
   private @Nullable Boolean quoting;
 
   @Option(
+      names = "--backslash-escapes",
+      description =
+          "Within quotes, read \\\" as a quote and \\\\ as a backslash, as Spark writes them.")
+  private boolean backslashEscapes;
+
+  @Option(
+      names = "--annotations",
+      negatable = true,
+      description =
+          "Whether a heading such as rdfs:label ends in a role or type, in a header without an :ID"
+              + " column. Default: it does, unless that is in doubt.")
+  private @Nullable Boolean annotations;
+
+  @Option(
       names = "--encoding",
       paramLabel = "NAME",
       defaultValue = "UTF-8",
@@ -72,9 +87,17 @@ final class FormatFlags {
 
   @Option(
       names = "--null-text",
-      paramLabel = "TEXT",
+      paramLabel = "[COLUMN=]TEXT",
       description = "A cell that stands for no value, such as NULL or N/A.")
   private Set<String> nullTexts = new LinkedHashSet<>();
+
+  @Option(
+      names = "--quoted-nulls",
+      negatable = true,
+      description =
+          "Whether such a cell stands for no value in quotes too. Default: it does, but in a column"
+              + " of text the import asks.")
+  private @Nullable Boolean quotedNulls;
 
   @Option(
       names = "--skip-lines",
@@ -89,11 +112,19 @@ final class FormatFlags {
     NumberStyle numbers =
         BadFlags.checking(() -> new NumberStyle(decimalComma, thousandsSeparator));
     ReadOptions given =
-        new ReadOptions(charset(), separator(), quoting, numbers, nullTexts, skippedLines, false);
+        new ReadOptions(
+            charset(),
+            separator(),
+            quoting,
+            numbers,
+            nullTexts,
+            skippedLines,
+            new ReadOptions.Choices(annotations, quotedNulls, backslashEscapes),
+            false);
     if (exported && !given.equals(ReadOptions.DEFAULT)) {
       throw new BadFlags(
-          "an export is read as it was written, so --from takes no --delimiter, --encoding,"
-              + " --decimal-comma, --thousands-separator, --null-text or --skip-lines");
+          "an export is read as it was written, so --from takes no flag that says how its files"
+              + " are written, such as --delimiter, --encoding, --null-text or --skip-lines");
     }
     return exported ? ReadOptions.EXPORT : given;
   }
