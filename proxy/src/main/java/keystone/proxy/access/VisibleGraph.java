@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A user's rights to read, worked out for the tokens of a catalog. For one loop. */
 final class VisibleGraph implements Visibility {
+  private static final int[] NONE = {};
+
   private final Rights rights;
   private final Catalog catalog;
   private final Set<String> decidingLabels;
@@ -90,7 +92,7 @@ final class VisibleGraph implements Visibility {
     fill(
         types,
         rights.names(Target.RELATIONSHIP).mapToInt(catalog.types()::token),
-        type -> workOut(Element.edge(catalog.types().name(type)), true),
+        type -> workOut(Element.edge(catalog.types().name(type)), true, NONE),
         Element.edge(Rights.OTHER),
         catalog.types());
     shownLabels =
@@ -244,7 +246,8 @@ final class VisibleGraph implements Visibility {
       }
       shown =
           marked.computeIfAbsent(
-              vertex, each -> workOut(each, showsKey(label) && !hidesKey(label, each)));
+              vertex,
+              each -> workOut(each, showsKey(label) && !hidesKey(label, each), hiddenIdsOf(label)));
     }
     return shown.cases().isEmpty() ? null : shown.cases().getFirst();
   }
@@ -263,7 +266,7 @@ final class VisibleGraph implements Visibility {
         .filter(token -> token != Catalog.UNKNOWN)
         .distinct()
         .forEach(token -> table.put(token, workOut.apply(token)));
-    table.defaultReturnValue(workOut(other, true));
+    table.defaultReturnValue(workOut(other, true, NONE));
     Shown others = table.size() < all.names().size() ? table.defaultReturnValue() : Shown.EMPTY;
     table.put(ReadSpec.ANY_LABEL, table.values().stream().reduce(others, Shown::or));
     table.put(Catalog.UNKNOWN, Shown.EMPTY);
@@ -278,8 +281,11 @@ final class VisibleGraph implements Visibility {
     Predicate<Element> hidesKey = vertex -> hidesKey(label, vertex);
     boolean showsKey = variantsOf(label, namesFound).stream().noneMatch(hidesKey);
     keysHiddenByMarks.set(label, !showsKey && !hidesKey.test(variants.getFirst()));
+    int[] hiddenIds = hiddenIdsOf(label);
     Shown all =
-        variants.stream().map(vertex -> workOut(vertex, showsKey)).reduce(Shown.EMPTY, Shown::or);
+        variants.stream()
+            .map(vertex -> workOut(vertex, showsKey, hiddenIds))
+            .reduce(Shown.EMPTY, Shown::or);
     // A newer mark hides the key, so every read must look out for a vertex that has it.
     boolean hidesSome = all.hidesSome() || (showsKey && variants.stream().anyMatch(hidesKey));
     return new Shown(all.cases(), hidesSome, all.cases().size() + (hidesSome ? 1 : 0) > 1);
@@ -295,14 +301,26 @@ final class VisibleGraph implements Visibility {
   }
 
   private boolean hidesKey(int label, Element vertex) {
-    return catalog
-        .propertiesInIds(label)
-        .anyMatch(key ->
-            rights.allows(Action.TRAVERSE, vertex, null)
-                && !rights.allows(Action.READ, vertex, catalog.properties().name(key)));
+    return catalog.propertiesInIds(label).anyMatch(key -> hides(vertex, key));
   }
 
-  private Shown workOut(Element element, boolean showsKey) {
+  /**
+   * The keys that are hidden on some of its vertices, and so in all rows that repeat them (U12).
+   */
+  private int[] hiddenIdsOf(int label) {
+    List<Element> variants = variantsOf(label, namesFound);
+    return catalog
+        .propertiesInIds(label)
+        .filter(key -> variants.stream().anyMatch(vertex -> hides(vertex, key)))
+        .toArray();
+  }
+
+  private boolean hides(Element vertex, int property) {
+    return rights.allows(Action.TRAVERSE, vertex, null)
+        && !rights.allows(Action.READ, vertex, catalog.properties().name(property));
+  }
+
+  private Shown workOut(Element element, boolean showsKey, int[] alsoHidden) {
     if (!rights.allows(Action.TRAVERSE, element, null)) {
       return Shown.of(null);
     }
@@ -313,6 +331,9 @@ final class VisibleGraph implements Visibility {
       if (property != Catalog.UNKNOWN && rights.allows(Action.READ, element, name) != others) {
         exceptions.set(property);
       }
+    }
+    for (int property : alsoHidden) {
+      exceptions.set(property, others);
     }
     return Shown.of(new ReadableProperties(others, exceptions, showsKey));
   }

@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import keystone.directory.client.CommitOutcome;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
@@ -20,6 +21,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.Certificate;
 import keystone.wire.directory.Listing;
 import keystone.wire.directory.WrittenValues;
+import keystone.wire.history.CommitSchema;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit, from its prepares until every participant knows the outcome. */
@@ -41,6 +43,7 @@ public final class Commit {
   final Lifeline lifeline;
   final Participant[] participants;
   private final Collection<List<Change>> shares;
+  private final Catalog planned;
   Phase phase = Phase.PREPARING;
 
   /** Whether it may be sent again after a change of the schema that does not concern it (C5). */
@@ -71,6 +74,7 @@ public final class Commit {
       long nowNanos) {
     this.openedAtNanos = nowNanos;
     this.shares = partitions.values();
+    this.planned = planned.catalog();
     this.id = planned.newTransactionId();
     this.snapshot = planned.version();
     this.fenceVersion = planned.catalog().fenceVersion();
@@ -124,7 +128,12 @@ public final class Commit {
   }
 
   /** Whether it writes nothing that the rises of the fence version since its own were about. */
-  boolean passes(FenceHistory history) {
+  boolean passes(FenceHistory history, Catalog latest) {
+    if (restsOnAllKeys()
+        && !(planned.keys().equals(latest.keys())
+            && CommitSchema.of(planned).keys().equals(CommitSchema.of(latest).keys()))) {
+      return false;
+    }
     Set<Long> closed =
         history.since(fenceVersion).flatMap(rise -> rise.digests().stream()).collect(toSet());
     Set<Long> written =
@@ -134,6 +143,16 @@ public final class Commit {
             .filter(closed::contains)
             .collect(toSet());
     return history.letsPass(fenceVersion, scope(), written::contains);
+  }
+
+  /** Whether its events may name vertices of any label, by the keys of its snapshot (D9). */
+  boolean restsOnAllKeys() {
+    return shares.stream()
+        .flatMap(List::stream)
+        .anyMatch(change ->
+            change instanceof Change.Capture capture
+                && CommitSchema.in(capture.origin()) instanceof CommitSchema schema
+                && !schema.marks().isEmpty());
   }
 
   boolean roundHasEnded() {

@@ -152,15 +152,21 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
         : null;
   }
 
-  /** It goes by the key at the commit, so that all shards agree whenever they read. */
+  /**
+   * The one test of whether a vertex's id is opaque, which is the graph's. It goes by the key at
+   * the commit, so that all shards agree whenever they read.
+   */
   boolean hidesKeyOf(VertexId vertex, Origin origin) {
     Integer key = origin.keys().get(vertex.label());
     return key != null ? hides(vertex.label(), key) : hidesFormerKeyOf(vertex);
   }
 
-  /** Its id may still tell a key that was released before the commit (U14). */
+  /**
+   * Its id may still tell a key that was released before the commit (U14). A text is a key even if
+   * the commit knew of none, as a relabelling of release 0.4.0 may not have.
+   */
   private boolean hidesFormerKeyOf(VertexId vertex) {
-    return catalog.hadKey(vertex.label())
+    return (catalog.hadKey(vertex.label()) || vertex.text() != null)
         && catalog.propertiesInIds(vertex.label()).anyMatch(key -> hides(vertex.label(), key));
   }
 
@@ -218,13 +224,9 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
 
   private ChangeEvent.Node node(
       VertexId vertex, State state, @Nullable State other, Origin origin) {
-    Map<String, Object> key = keyOf(vertex, origin, _ -> true);
-    boolean isHidden =
-        key.isEmpty()
-            ? catalog.hadKey(vertex.label()) && !visibility.showsKey(vertex.label())
-            : !state.properties().keySet().containsAll(key.keySet());
+    Map<String, Object> key = keyOf(vertex, origin);
     Map<String, List<Map<String, Object>>> keys = new LinkedHashMap<>();
-    if (!key.isEmpty() && !isHidden) {
+    if (!key.isEmpty()) {
       keys.put(catalog.labels().name(vertex.label()), List.of(key));
     }
     for (String label : state.labels()) {
@@ -235,7 +237,9 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
       }
     }
     return new ChangeEvent.Node(
-        isHidden ? ElementIds.opaque(vertex, catalog.idSecret()) : ElementIds.of(vertex),
+        hidesKeyOf(vertex, origin)
+            ? ElementIds.opaque(vertex, catalog.idSecret())
+            : ElementIds.of(vertex),
         state.labels(),
         keys,
         other == null || other.equals(state) ? null : node(vertex, other, null, origin));
@@ -257,9 +261,10 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
     return keys;
   }
 
-  private Map<String, Object> keyOf(VertexId vertex, Origin origin, IntPredicate shown) {
+  /** Empty if it has none that shows. */
+  private Map<String, Object> keyOf(VertexId vertex, Origin origin) {
     Integer property = origin.keys().get(vertex.label());
-    return property == null || !shown.test(property)
+    return property == null || hides(vertex.label(), property)
         ? Map.of()
         : Map.of(catalog.properties().name(property), vertex.keyValue());
   }
@@ -270,7 +275,7 @@ record Subjects(Catalog catalog, EdgeIds edgeIds, Visibility visibility, CommitS
       return null;
     }
     Map<String, Object> properties = properties(row, shown);
-    properties.putAll(keyOf(vertex, origin, shown.and(_ -> visibility.showsKey(vertex.label()))));
+    properties.putAll(keyOf(vertex, origin));
     return new State(LabelMarks.labelsOf(vertex.label(), row, catalog), properties);
   }
 
