@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.AutoClose;
@@ -41,18 +42,25 @@ class ImportExportTest {
           (e {at: datetime('2020-01-02T03:04:05.6+01:00[Europe/Paris]'), on: date('2020-02-29'),
               wait: duration('P1M-2DT3.5S'), clock: time('10:00+02:00'), times: [localtime('23:59')]}),
           (a)-[:PAID {sum: 1.5}]->(b), (a)-[:PAID {sum: 1.5}]->(b), (b)-[:PAID {sum: 'all'}]->(a),
-          (c)-[:`is "like"`]->(c), (d)-[:ON]->(e), (e)-[:ON {`;|;`: 1}]->(a)
+          (c)-[:`is "like"`]->(c), (d)-[:ON]->(e), (e)-[:ON {`;|;`: 1}]->(a),
+          (f:`Odd, (label)`:`=L` {`a:b`: '=1+1', `@id`: 'x;=2*3', tags: ['x', '=4'], phone: '+49 1'}),
+          (f)-[:`=T` {note: '@SUM(1)'}]->(f), (a)-[:ON]->(f)
         """,
         Map.of("lines", " \"a\",\r\nb\r", "bytes", new byte[] {0, -1}));
     List<String> original = graph();
     Path exported = folder.resolve("export");
     succeeds(cluster.run("export", "--to", exported));
+    try (Stream<Path> files = Files.list(exported)) {
+      for (Path file : files.toList()) {
+        assertThat(Files.readString(file)).doesNotContainPattern("(?m)(^|[,;\\t])\"*[=@]");
+      }
+    }
     assertThat(cluster.run("export", "--to", exported).err()).contains("not an empty folder");
 
     cluster.query("MATCH (n) DETACH DELETE n");
     cluster.query("DROP CONSTRAINT Empty_id");
     succeeds(cluster.run("import", "--from", exported));
-    assertThat(graph()).hasSize(11).isEqualTo(original);
+    assertThat(graph()).hasSize(14).isEqualTo(original);
     assertThat(cluster.query("SHOW CONSTRAINTS").toString()).contains("Empty_id");
 
     Files.delete(exported.resolve("manifest.csv"));

@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.Folders;
+import keystone.bulk.cell.BadCell;
+import keystone.bulk.cell.Formulas;
 import keystone.model.catalog.Catalog;
 
 /** The folder that an export fills. It only ever deletes files that it named. Any thread. */
@@ -29,8 +31,12 @@ final class ExportFolder {
   private final List<Path> created = new ArrayList<>();
   private final Map<String, Path> tableFolders = new HashMap<>();
   private final List<ExportManifest.Entry> entries = new ArrayList<>();
+  private final boolean mayUseVersion4;
+  private boolean usesVersion4;
 
-  ExportFolder(Path folder) throws IOException {
+  /** Takes whether the cluster's level allows version 4 of the {@link ExportManifest format}. */
+  ExportFolder(Path folder, boolean mayUseVersion4) throws IOException {
+    this.mayUseVersion4 = mayUseVersion4;
     if (!Folders.isUnused(folder)) {
       throw new BulkException(folder + " already exists, and is not an empty folder");
     }
@@ -96,13 +102,31 @@ final class ExportFolder {
     return free;
   }
 
+  /**
+   * Notes that the export has something that a spreadsheet would run, and version 3 cannot escape.
+   */
+  synchronized void useVersion4(String what) {
+    if (!mayUseVersion4) {
+      throw new BulkException(
+          "a spreadsheet would run %s as a formula, and the previous release cannot read its safe form. Run `admin finalize` first, or take a backup or a Parquet export."
+              .formatted(what));
+    }
+    usesVersion4 = true;
+  }
+
   synchronized void finished(ExportManifest.Entry entry) {
     entries.add(entry);
   }
 
   synchronized void complete(Catalog catalog) throws IOException {
     entries.sort(Comparator.comparing(ExportManifest.Entry::file));
-    ExportManifest.write(folder, entries, catalog);
+    List<List<String>> rows = ExportManifest.rowsFor(entries, catalog);
+    rows.stream()
+        .flatMap(List::stream)
+        .filter(Formulas::mayRun)
+        .findFirst()
+        .ifPresent(cell -> useVersion4(BadCell.quote(cell)));
+    ExportManifest.write(folder, rows, usesVersion4);
   }
 
   /** Ends a Parquet export, with the empty file by which Hadoop's tools know finished output. */
@@ -121,5 +145,6 @@ final class ExportFolder {
     created.clear();
     tableFolders.clear();
     entries.clear();
+    usesVersion4 = false;
   }
 }

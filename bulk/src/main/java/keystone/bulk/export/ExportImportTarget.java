@@ -21,7 +21,7 @@ final class ExportImportTarget extends ClusterImportTarget {
 
   @Override
   public Catalog catalog() {
-    return NameEscapes.escaped(super.catalog());
+    return manifest.escapes().escaped(super.catalog());
   }
 
   @Override
@@ -38,7 +38,7 @@ final class ExportImportTarget extends ClusterImportTarget {
               realProperties.stream().filter(name -> !LabelMarks.isHidden(name)).toList());
       session.run(cluster -> cluster.call(asFirstMade).orThrow());
     }
-    return NameEscapes.escaped(super.defineNames(realLabels, realTypes, realProperties));
+    return manifest.escapes().escaped(super.defineNames(realLabels, realTypes, realProperties));
   }
 
   @Override

@@ -22,7 +22,7 @@ public record ExportImporter(ExportManifest manifest, boolean withSchema) {
       return given;
     }
     Map<String, String> renames = new TreeMap<>(given.renames());
-    renames.replaceAll((_, name) -> NameEscapes.escapeProperty(name));
+    renames.replaceAll((_, name) -> manifest.escapes().escapeProperty(name));
     return new ColumnOptions(given.types(), renames, given.idType());
   }
 

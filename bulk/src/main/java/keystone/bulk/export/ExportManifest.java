@@ -8,15 +8,19 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import keystone.bulk.BulkException;
+import keystone.bulk.cell.Formulas;
 import keystone.bulk.mapping.EdgeFiles;
 import keystone.bulk.mapping.LabelColumn;
 import keystone.bulk.mapping.VertexFiles;
@@ -42,14 +46,19 @@ import keystone.runtime.FileDisk;
  * end,,,,CRC32C of the cells above, each as UTF-8 and then a zero byte
  * </pre>
  *
- * Version 2 has only rows of files, and no {@link NameEscapes}. Version 1 also lacks the last
- * column and the last row.
+ * Version 4 is written only where a key, a name or a cell of this file is one that a spreadsheet
+ * would run. It has {@code encoded} ids, more {@link NameEscapes}, and here writes a cell that
+ * would run or that starts with an apostrophe as an apostrophe and its URL encoding. Version 2 has
+ * only rows of files, and no {@link NameEscapes}. Version 1 also lacks the last column and the last
+ * row.
  */
 public final class ExportManifest {
   private static final String FILE_NAME = "manifest.csv";
   private static final List<String> FORMAT_1 = List.of("keystone-export", "1", "", "");
   private static final List<String> FORMAT_2 = List.of("keystone-export", "2", "", "", "");
-  private static final List<String> FORMAT = List.of("keystone-export", "3", "", "", "");
+  private static final List<String> FORMAT_3 = List.of("keystone-export", "3", "", "", "");
+  private static final List<String> FORMAT_4 = List.of("keystone-export", "4", "", "", "");
+  private static final String ESCAPE = "'";
   private static final List<String> EXCEEDS_NAME_LIMITS = List.of("exceeds-name-limits");
   private static final String IF_EDITED =
       " To load edited files, name them with --nodes and --edges.";
@@ -77,8 +86,8 @@ public final class ExportManifest {
     }
     List<List<String>> rows = rowsOf(path);
     List<String> format = rows.isEmpty() ? List.of() : rows.getFirst();
-    if (!List.of(FORMAT_1, FORMAT_2, FORMAT).contains(format)) {
-      throw new BulkException(path + " is not in version 1, 2 or 3 of the export format");
+    if (!List.of(FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4).contains(format)) {
+      throw new BulkException(path + " is not in one of the versions 1 to 4 of the export format");
     }
     boolean ended = !format.equals(FORMAT_1);
     if (!(ended
@@ -86,7 +95,9 @@ public final class ExportManifest {
         : listsAllFiles(rows, folder))) {
       throw new BulkException(path + " is cut short or has been changed." + IF_EDITED);
     }
-    ExportManifest manifest = new ExportManifest(folder, rows);
+    ExportManifest manifest =
+        new ExportManifest(
+            folder, format.equals(FORMAT_4) ? respelled(rows, ExportManifest::unescape) : rows);
     List<List<String>> files =
         Stream.concat(manifest.rowsOfKind("nodes"), manifest.rowsOfKind("edges")).toList();
     files.parallelStream()
@@ -125,7 +136,11 @@ public final class ExportManifest {
 
   /** Only an export that has a schema escapes its names. */
   boolean hasSchema() {
-    return rows.getFirst().equals(FORMAT);
+    return List.of(FORMAT_3, FORMAT_4).contains(rows.getFirst());
+  }
+
+  NameEscapes escapes() {
+    return rows.getFirst().equals(FORMAT_4) ? NameEscapes.VERSION_4 : NameEscapes.VERSION_3;
   }
 
   ExportedSchema schema() {
@@ -145,8 +160,9 @@ public final class ExportManifest {
     return rows.contains(EXCEEDS_NAME_LIMITS);
   }
 
-  static void write(Path folder, List<Entry> entries, Catalog catalog) throws IOException {
-    List<List<String>> rows = new ArrayList<>(List.of(FORMAT));
+  /** Those between the first and the last. */
+  static List<List<String>> rowsFor(List<Entry> entries, Catalog catalog) {
+    List<List<String>> rows = new ArrayList<>();
     for (Entry entry : entries) {
       rows.add(
           List.of(
@@ -156,11 +172,17 @@ public final class ExportManifest {
               Long.toString(entry.sizeBytes),
               Long.toString(entry.checksum)));
     }
-    rows.addAll(ExportedSchema.of(NameEscapes.escaped(catalog)).rows());
+    rows.addAll(ExportedSchema.of(NameEscapes.VERSION_4.escaped(catalog)).rows());
     Omissions.of(catalog).forEach(text -> rows.add(List.of("omitted", text)));
     if (!isWithinNameLimits(catalog)) {
       rows.add(EXCEEDS_NAME_LIMITS);
     }
+    return rows;
+  }
+
+  static void write(Path folder, List<List<String>> body, boolean version4) throws IOException {
+    List<List<String>> rows = new ArrayList<>(List.of(version4 ? FORMAT_4 : FORMAT_3));
+    rows.addAll(version4 ? respelled(body, ExportManifest::escape) : body);
     rows.add(endOf(rows));
     StringWriter text = new StringWriter();
     try (CsvWriter csv = CsvWriter.builder().build(text)) {
@@ -172,6 +194,22 @@ public final class ExportManifest {
       file.force();
     }
     disk.rename(FILE_NAME + ".part", FILE_NAME);
+  }
+
+  private static List<List<String>> respelled(List<List<String>> rows, UnaryOperator<String> cell) {
+    return rows.stream().map(row -> row.stream().map(cell).toList()).toList();
+  }
+
+  private static String escape(String cell) {
+    return cell.startsWith(ESCAPE) || Formulas.mayRun(cell)
+        ? ESCAPE + URLEncoder.encode(cell, StandardCharsets.UTF_8)
+        : cell;
+  }
+
+  private static String unescape(String cell) {
+    return cell.startsWith(ESCAPE)
+        ? URLDecoder.decode(cell.substring(1), StandardCharsets.UTF_8)
+        : cell;
   }
 
   private Stream<List<String>> rowsOfKind(String kind) {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.bulk.cell.CellParser;
+import keystone.bulk.cell.ScalarType;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -19,11 +21,7 @@ final class ExportWriter implements RowWriter {
   private static final String FILLER = "-";
 
   /** The ids of one label that are of one type. */
-  private record Space(int label, boolean text) {
-    static Space of(VertexId vertex) {
-      return new Space(vertex.label(), vertex.text() != null);
-    }
-  }
+  private record Space(int label, CellParser type) {}
 
   /** Rows that can share files. Vertices have no second space. */
   private record Kind(int token, Space first, @Nullable Space second, Extra extra) {}
@@ -53,7 +51,7 @@ final class ExportWriter implements RowWriter {
   public void writeVertices(Rows rows) throws IOException {
     for (int row = 0; row < rows.size(); row++) {
       VertexId vertex = rows.vertices().get(row);
-      String id = vertex.keyValue().toString();
+      TypedText id = TypedText.of(vertex.keyValue());
       // A key that is being released is in the row too.
       int key = catalog.keyProperty(vertex.label());
       PropertyMap stored = rows.wholeRows().get(row).only(property -> property != key);
@@ -64,8 +62,11 @@ final class ExportWriter implements RowWriter {
               : Catalog.UNLABELLED;
       filesOf(
               new Kind(
-                  label, Space.of(vertex), null, labels.isEmpty() ? Extra.after(id) : Extra.LABELS))
-          .write(stored, id, labels.isEmpty() ? FILLER : String.join(";", labels));
+                  label,
+                  new Space(vertex.label(), id.type()),
+                  null,
+                  labels.isEmpty() ? Extra.after(id.text()) : Extra.LABELS))
+          .write(stored, id.text(), labels.isEmpty() ? FILLER : String.join(";", labels));
     }
   }
 
@@ -73,11 +74,14 @@ final class ExportWriter implements RowWriter {
   public void writeEdges(VertexColumn starts, Rows rows) throws IOException {
     for (int group = 0; group < rows.groupCount(); group++) {
       VertexId start = starts.get(rows.input(group));
-      String startId = start.keyValue().toString();
+      TypedText startId = TypedText.of(start.keyValue());
+      Space ofStart = new Space(start.label(), startId.type());
       for (int row = rows.start(group); row < rows.end(group); row++) {
         VertexId end = rows.vertices().get(row);
-        filesOf(new Kind(rows.type(group), Space.of(start), Space.of(end), Extra.after(startId)))
-            .write(rows.wholeRows().get(row), startId, end.keyValue().toString(), FILLER);
+        TypedText endId = TypedText.of(end.keyValue());
+        Space ofEnd = new Space(end.label(), endId.type());
+        filesOf(new Kind(rows.type(group), ofStart, ofEnd, Extra.after(startId.text())))
+            .write(rows.wholeRows().get(row), startId.text(), endId.text(), FILLER);
       }
     }
   }
@@ -85,7 +89,7 @@ final class ExportWriter implements RowWriter {
   /** Writes a file with only a header, which carries the key of a label that has no vertices. */
   @Override
   public void writeEmpty(int label) throws IOException {
-    filesOf(new Kind(label, new Space(label, false), null, Extra.NONE)).open();
+    filesOf(new Kind(label, new Space(label, ScalarType.LONG), null, Extra.NONE)).open();
   }
 
   @Override
@@ -109,9 +113,11 @@ final class ExportWriter implements RowWriter {
   private PartFiles newFiles(Kind kind) {
     List<String> ids = new ArrayList<>();
     if (kind.second == null) {
+      if (kind.first.type == ScalarType.ENCODED) {
+        folder.useVersion4("a key of " + catalog.labels().name(kind.first.label));
+      }
       int key = catalog.keyProperty(kind.token);
-      String role =
-          "ID(%s){id-type:%s}".formatted(nameOf(kind.first), kind.first.text ? "string" : "long");
+      String role = "ID(%s){id-type:%s}".formatted(nameOf(kind.first), kind.first.type);
       ids.add((key == Catalog.UNKNOWN ? "" : catalog.properties().name(key)) + ":" + role);
     } else {
       ids.add(":START_ID(" + nameOf(kind.first) + ")");
@@ -128,7 +134,9 @@ final class ExportWriter implements RowWriter {
   /** No plain name has a dash, so the suffixes keep all spaces apart. */
   private String nameOf(Space space) {
     return ExportFolder.plain(catalog.labels().name(space.label), space.label)
-        + (space.text ? "-text" : "");
+        + (space.type == ScalarType.LONG
+            ? ""
+            : space.type == ScalarType.STRING ? "-text" : "-encoded");
   }
 
   private static boolean looksBlank(String id) {

@@ -12,6 +12,7 @@ import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.RestoreFence;
+import keystone.model.io.Level;
 import keystone.proxy.system.Administration;
 import keystone.runtime.Fiber;
 
@@ -48,7 +49,7 @@ public final class Exporter {
   public static Summary run(
       ClusterSession session, Path path, Format format, int threadCount, Progress progress)
       throws IOException {
-    ExportFolder folder = new ExportFolder(path);
+    ExportFolder folder = new ExportFolder(path, Level.FOURTH.isIn(session.level()));
     try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
       Exporter exporter = new Exporter(folder, threads, threadCount, progress);
       Written done =
@@ -70,7 +71,8 @@ public final class Exporter {
     RestoreFence.requireLifted(catalog);
     Fiber.await(CompletableFuture.runAsync(folder::clear, threads));
     if (format == Format.CSV) {
-      Catalog escaped = NameEscapes.escaped(catalog);
+      NameEscapes.formulaIn(catalog).ifPresent(name -> folder.useVersion4("the name " + name));
+      Catalog escaped = NameEscapes.VERSION_4.escaped(catalog);
       return new Written(
           catalog,
           pass("Exported", catalog, () -> new ExportWriter(folder, escaped)).run(reader),

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import keystone.bulk.cell.Formulas;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
@@ -16,33 +19,44 @@ import keystone.model.catalog.Tokens;
  * URL, between backticks. Export and import both work with a catalog of such spellings, so neither
  * the writing nor the reading of files knows of them.
  */
-final class NameEscapes {
+enum NameEscapes {
+  VERSION_3,
+  /** It also escapes the names that a spreadsheet would run. */
+  VERSION_4;
+
   /** Headings are one line, are stripped, and may end in {@code :ROLE(space){options}}. */
   private static final Pattern ODD =
       Pattern.compile(
           "\\A(\\z|[`\\uFEFF\\p{javaWhitespace}])|\\p{javaWhitespace}\\z|\\p{Cntrl}|:.*[({]",
           Pattern.DOTALL);
 
-  private NameEscapes() {}
-
   /** The catalog with every name in its spelling, and without users and teams. */
-  static Catalog escaped(Catalog catalog) {
+  Catalog escaped(Catalog catalog) {
     return catalog.withNamesOf(
         Catalog.ofSchema(
             0,
-            respelled(catalog.labels(), NameEscapes::escapeLabel),
-            respelled(catalog.types(), NameEscapes::escape),
-            respelled(catalog.properties(), NameEscapes::escapeProperty),
+            respelled(catalog.labels(), this::escapeLabel),
+            respelled(catalog.types(), this::escape),
+            respelled(catalog.properties(), this::escapeProperty),
             List.of(),
             List.of(),
             List.of(),
             List.of()));
   }
 
-  static String escapeProperty(String name) {
+  String escapeProperty(String name) {
     return LabelMarks.isMark(name)
-        ? respelledMark(name, NameEscapes::escapeLabel)
+        ? respelledMark(name, this::escapeLabel)
         : LabelMarks.isHidden(name) ? name : escape(name);
+  }
+
+  /** A name for whose sake an export needs version 4. */
+  static Optional<String> formulaIn(Catalog catalog) {
+    return Stream.of(catalog.labels(), catalog.types(), catalog.properties())
+        .flatMap(tokens -> tokens.names().stream())
+        .map(name -> LabelMarks.isMark(name) ? LabelMarks.labelOf(name) : name)
+        .filter(name -> !LabelMarks.isHidden(name) && Formulas.mayRun(name))
+        .findFirst();
   }
 
   /** The name, of any kind, that is spelled so. */
@@ -56,12 +70,14 @@ final class NameEscapes {
   }
 
   /** The empty label is that of vertices with none. */
-  private static String escapeLabel(String name) {
+  private String escapeLabel(String name) {
     return name.isEmpty() ? name : name.contains(";") ? encode(name) : escape(name);
   }
 
-  private static String escape(String name) {
-    return ODD.matcher(name).find() ? encode(name) : name;
+  private String escape(String name) {
+    return ODD.matcher(name).find() || (this == VERSION_4 && Formulas.mayRun(name))
+        ? encode(name)
+        : name;
   }
 
   private static String encode(String name) {

@@ -6,14 +6,23 @@ import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.Cell;
 import keystone.bulk.cell.CellParser;
 import keystone.bulk.cell.EncodedValues;
+import keystone.bulk.cell.Formulas;
 import keystone.bulk.cell.ListType;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.cell.ScalarType;
 import keystone.model.column.ValueColumn;
 
-/** A value as a cell, with the type of column from which import reads exactly it back. */
+/**
+ * A value as a cell that no spreadsheet runs, with the type of column from which import reads
+ * exactly it back.
+ */
 record TypedText(CellParser type, String text) {
+  private static final ListType TEXTS = new ListType(ScalarType.STRING);
+
   static TypedText of(Object value) {
+    if (value instanceof String text && Formulas.mayRun(text)) {
+      return encoded(value);
+    }
     if (value instanceof Long || value instanceof String || value instanceof Boolean) {
       return new TypedText(ScalarType.of(value), value.toString());
     }
@@ -23,9 +32,14 @@ record TypedText(CellParser type, String text) {
                 new ListType(items.isEmpty() ? ScalarType.STRING : ScalarType.of(items.getFirst())),
                 items.stream().map(String::valueOf).collect(Collectors.joining(";")))
             : new TypedText(ScalarType.of(value), value.toString());
-    return value instanceof Double || readable.readsBackAs(value)
+    boolean runs = readable.type.equals(TEXTS) && Formulas.mayRun(readable.text);
+    return value instanceof Double || (!runs && readable.readsBackAs(value))
         ? readable
-        : new TypedText(ScalarType.ENCODED, EncodedValues.encode(value));
+        : encoded(value);
+  }
+
+  private static TypedText encoded(Object value) {
+    return new TypedText(ScalarType.ENCODED, EncodedValues.encode(value));
   }
 
   private boolean readsBackAs(Object value) {

@@ -95,7 +95,10 @@ public final class IdSpace {
   ColumnType endType() {
     return file -> {
       ColumnType settled = settledType();
-      boolean exact = settled.equals(ScalarType.STRING) || idType.equals(ScalarType.LONG);
+      boolean exact =
+          settled.equals(ScalarType.STRING)
+              || idType.equals(ScalarType.LONG)
+              || idType.equals(ScalarType.ENCODED);
       return (exact ? settled : ScalarType.INTEGER_OR_TEXT).newParser(file);
     };
   }

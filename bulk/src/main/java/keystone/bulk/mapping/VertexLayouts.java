@@ -152,7 +152,8 @@ final class VertexLayouts {
       @Nullable String property,
       @Nullable Naming naming) {
     ColumnType declared = flags.declaredIdType(id);
-    if (declared != null && !List.of(ScalarType.LONG, ScalarType.STRING).contains(declared)) {
+    if (declared != null
+        && !List.of(ScalarType.LONG, ScalarType.STRING, ScalarType.ENCODED).contains(declared)) {
       throw header.failure("the ids in " + id.heading() + " must be of the type long or string");
     }
     boolean chosen = declared != null && !flags.isTypedLoosely(id);

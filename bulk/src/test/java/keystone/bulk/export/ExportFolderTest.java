@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class ExportFolderTest {
   @Test
   void tablesStayApartWhereLetterCaseIsIgnored(@TempDir Path root) throws IOException {
-    ExportFolder folder = new ExportFolder(root);
+    ExportFolder folder = new ExportFolder(root, true);
     assertThat(folder.newPart(false, "Person")).hasParentRaw(root.resolve("nodes/Person"));
     // The link makes both spellings one folder, as they are on such a file system.
     Files.createSymbolicLink(root.resolve("nodes/person"), Path.of("Person"));

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Tokens;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,7 @@ final class ExportManifestTest {
   void export() throws IOException {
     // As at the root of a new file system.
     Files.createDirectory(folder.resolve("lost+found"));
-    ExportFolder export = new ExportFolder(folder);
+    ExportFolder export = new ExportFolder(folder, true);
     for (String label : List.of("B", "C", "A")) {
       PartFiles files = new PartFiles(export, Catalog.EMPTY, false, label, List.of(":ID"));
       files.write(PropertyMap.EMPTY, "Zoë");
@@ -34,6 +35,32 @@ final class ExportManifestTest {
     export.complete(Catalog.EMPTY);
     manifest = folder.resolve("manifest.csv");
     assertThat(ExportManifest.read(folder, false).vertices()).hasSize(3);
+  }
+
+  @Test
+  void version4IsWrittenOnlyForAFormulaAndOnlyAtItsLevel() throws IOException {
+    assertThat(Files.readString(manifest)).startsWith("keystone-export,3,");
+    Tokens names = new Tokens(List.of("", "'a"));
+    Catalog catalog =
+        Catalog.ofSchema(
+            1,
+            names,
+            names,
+            names,
+            List.of(new Catalog.Key("=1+1", 1, 1)),
+            List.of(),
+            List.of(),
+            List.of());
+
+    assertThatThrownBy(() -> new ExportFolder(folder.resolve("old"), false).complete(catalog))
+        .hasMessageContaining("admin finalize");
+
+    Path copy = folder.resolve("new");
+    new ExportFolder(copy, true).complete(catalog);
+    assertThat(Files.readString(copy.resolve("manifest.csv")))
+        .startsWith("keystone-export,4,")
+        .doesNotContain("=");
+    assertThat(ExportManifest.read(copy, false).schema()).isEqualTo(ExportedSchema.of(catalog));
   }
 
   @Test

@@ -24,7 +24,7 @@ final class PartFilesTest {
     Tokens names = new Tokens(IntStream.range(0, 3 * each).mapToObj(i -> "p" + i).toList());
     Catalog catalog =
         Catalog.ofSchema(1, names, names, names, List.of(), List.of(), List.of(), List.of());
-    ExportFolder folder = new ExportFolder(path);
+    ExportFolder folder = new ExportFolder(path, true);
     PartFiles files = new PartFiles(folder, catalog, false, "A", List.of(":ID"));
     for (int row = 0; row < 3; row++) {
       PropertyMap properties = PropertyMap.EMPTY;
@@ -44,7 +44,7 @@ final class PartFilesTest {
   @Test
   void aRowThatQuotingMakesTooLongIsRefused(@TempDir Path folder) throws IOException {
     PartFiles files =
-        new PartFiles(new ExportFolder(folder), Catalog.EMPTY, false, "A", List.of(":ID"));
+        new PartFiles(new ExportFolder(folder, true), Catalog.EMPTY, false, "A", List.of(":ID"));
     assertThatThrownBy(() -> files.write(PropertyMap.EMPTY, "\"".repeat(16 << 20)))
         .hasMessageContaining("longer than");
   }

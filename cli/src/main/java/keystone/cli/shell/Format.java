@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import keystone.bulk.cell.Formulas;
 import keystone.cli.CommandFailure;
 import org.neo4j.driver.Record;
 import org.neo4j.driver.Result;
@@ -21,8 +22,6 @@ enum Format {
   RAW_CSV,
   /** One object a line. */
   JSON;
-
-  private static final Pattern FORMULA = Pattern.compile("(?U)\\s*+[-=+@－＝＋＠]");
 
   /** Spreadsheets also split at semicolons or tabs, depending on their locale. */
   private static final Pattern NEEDS_QUOTES = Pattern.compile("[,;\\t\"\\r\\n]");
@@ -86,8 +85,8 @@ enum Format {
       return "";
     }
     String text = ValueText.plain(value);
-    if (this == CSV && value.asObject() instanceof String && FORMULA.matcher(text).lookingAt()) {
-      text = "'" + text;
+    if (this == CSV) {
+      text = Formulas.guarded(text, value.asObject() instanceof String);
     }
     boolean needsQuotes = text.isEmpty() || NEEDS_QUOTES.matcher(text).find();
     return needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;

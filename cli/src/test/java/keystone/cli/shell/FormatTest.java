@@ -2,6 +2,7 @@ package keystone.cli.shell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.neo4j.driver.Values;
 
@@ -12,8 +13,14 @@ final class FormatTest {
       assertThat(Format.CSV.field(Values.value(text))).isEqualTo("'" + text);
       assertThat(Format.named("raw-csv").field(Values.value(text))).isEqualTo(text);
     }
-    assertThat(Format.CSV.field(Values.value("\t=A(\"x\",1)"))).isEqualTo("\"'\t=A(\"\"x\"\",1)\"");
-    assertThat(Format.CSV.field(Values.value("a;=1"))).isEqualTo("\"a;=1\"");
+  }
+
+  @Test
+  void soIsTextAfterAnyMarkAtWhichOneMaySplit() {
+    assertThat(Format.CSV.field(Values.value("\t=A(\"x\",1)"))).isEqualTo("\"\t'=A(\"\"x\"\",1)\"");
+    assertThat(Format.CSV.field(Values.value("=a;=1\n \"+2;b")))
+        .isEqualTo("\"'=a;'=1\n' \"\"+2;b\"");
+    assertThat(Format.CSV.field(Values.value(List.of("x;=1")))).contains("x;'=1");
   }
 
   @Test
