@@ -149,10 +149,9 @@ public final class Commit {
   boolean restsOnAllKeys() {
     return shares.stream()
         .flatMap(List::stream)
-        .anyMatch(change ->
-            change instanceof Change.Capture capture
-                && CommitSchema.in(capture.origin()) instanceof CommitSchema schema
-                && !schema.marks().isEmpty());
+        .map(change ->
+            change instanceof Change.Capture capture ? CommitSchema.in(capture.origin()) : null)
+        .anyMatch(schema -> schema != null && !schema.marks().isEmpty());
   }
 
   boolean roundHasEnded() {
