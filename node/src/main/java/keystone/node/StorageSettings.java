@@ -6,6 +6,7 @@ import keystone.blob.s3.S3Settings;
 import keystone.node.replica.HistorySettings;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
+import keystone.wire.netty.MessageMemory;
 
 /**
  * What a storage process is started with.
@@ -70,10 +71,19 @@ public record StorageSettings(
   }
 
   /**
-   * The most that one job may take: what the heap has beside the data, less a share for all else.
+   * For reads, jobs and history. With the two shares for messages, it leaves a sixteenth of the
+   * spare heap for all else.
    */
   long workingBytes() {
-    return (Runtime.getRuntime().maxMemory() - memoryBytes) * 3 / 4;
+    return spareBytes() / 4 * 3;
+  }
+
+  MessageMemory newMessageMemory() {
+    return new MessageMemory(spareBytes() / 16, spareBytes() / 8);
+  }
+
+  private long spareBytes() {
+    return Runtime.getRuntime().maxMemory() - memoryBytes;
   }
 
   /**

@@ -2,6 +2,7 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +12,22 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.runtime.MemoryLedger;
 import keystone.wire.Address;
+import keystone.wire.Message;
+import keystone.wire.Peer;
+import keystone.wire.Receiver;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.StorageTags;
 import org.junit.jupiter.api.Test;
 
 /** Reads at a node's core address (R13). */
@@ -53,6 +61,50 @@ class ShortReadTest {
     assertThat(client.busyNotices).isEqualTo(2);
   }
 
+  @Test
+  void aReplyIsMadeOnlyWhenTheNodeHasRoomForIt() {
+    write(1, 100);
+    MemoryLedger.Share room = new MemoryLedger(1).newShare(0);
+    MemoryLedger.Claim others = room.claim(1);
+    List<Message> sent = new ArrayList<>();
+    Peer proxy =
+        new Peer() {
+          @Override
+          public void send(Message message) {
+            sent.add(message);
+          }
+
+          @Override
+          public long backlogBytes() {
+            return 0;
+          }
+
+          @Override
+          public MemoryLedger.Claim claimRoomFor(long replyBytes) {
+            return room.claim(replyBytes);
+          }
+        };
+    SimCluster.Machine backup = cluster.backupOf(0, 1);
+    Receiver service = backup.node.newReadService(backup.process, backup.process);
+    for (long id = 0; id < 3; id++) {
+      ByteWriter out = ByteWriter.forMeasuring();
+      requestFor(1).apply(id).write(out);
+      ByteReader in = new ByteReader(out.toArray());
+      in.setLevel(out.level());
+      service.receive(proxy, StorageTags.READ, in);
+    }
+    cluster.runFor(100);
+    assertThat(sent).noneMatch(ReadReply.class::isInstance);
+
+    others.close();
+    cluster.runFor(100);
+
+    assertThat(sent.stream().filter(ReadReply.class::isInstance))
+        .map(reply -> ((ReadReply) reply).rows().size())
+        .containsExactly(1, 1, 1);
+    assertThat(room.claim(1).isWaiting()).isFalse();
+  }
+
   private void write(int vertices, int bytes) {
     PropertyMap properties = PropertyMap.EMPTY.with(0, new byte[bytes]);
     List<Change> changes =
@@ -65,29 +117,32 @@ class ShortReadTest {
 
   /** Asks a backup for the first vertices. */
   private ReadReply read(Function<NodeInfo, Address> address, int count) {
+    CopyId copy = cluster.image().placement(0).inSync().getLast();
+    return client.await(
+        client.read(address.apply(cluster.image().node(copy.node())), requestFor(count)));
+  }
+
+  private Function<Long, Read> requestFor(int count) {
     long version = client.await(client.version()).version();
     CopyId copy = cluster.image().placement(0).inSync().getLast();
     VertexColumn vertices = new VertexColumn(count);
     IntStream.range(0, count).forEach(key -> vertices.add(0, key, null));
     int[] serials = new int[count];
     Arrays.fill(serials, copy.serial());
-    return client.await(
-        client.read(
-            address.apply(cluster.image().node(copy.node())),
-            id ->
-                new Read(
-                    id,
-                    version,
-                    0,
-                    1000,
-                    false,
-                    new ReadSpec.Fetch(List.of(), Projection.EVERYTHING),
-                    ReadInput.of(vertices),
-                    new int[0],
-                    cluster.image().process(copy),
-                    serials,
-                    Map.of(),
-                    List.of(),
-                    ReadCursor.START)));
+    return id ->
+        new Read(
+            id,
+            version,
+            0,
+            1000,
+            false,
+            new ReadSpec.Fetch(List.of(), Projection.EVERYTHING),
+            ReadInput.of(vertices),
+            new int[0],
+            cluster.image().process(copy),
+            serials,
+            Map.of(),
+            List.of(),
+            ReadCursor.START);
   }
 }

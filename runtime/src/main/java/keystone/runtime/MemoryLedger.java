@@ -79,6 +79,14 @@ public final class MemoryLedger {
       return claim;
     }
 
+    /** A claim for nothing as yet, to be {@linkplain Claim#resize resized}. */
+    public Claim openTally() {
+      Claim claim = new Claim(own, 0);
+      claim.source = common;
+      claim.settled.complete(null);
+      return claim;
+    }
+
     /** Blocks the calling fiber until there is room, and keeps that for the length of the work. */
     public <T> T holding(long bytes, Supplier<T> work) {
       try (Claim claim = claim(bytes)) {
@@ -92,7 +100,7 @@ public final class MemoryLedger {
   public final class Claim implements AutoCloseable {
     private final CompletableFuture<Void> settled = new CompletableFuture<>();
     private final Pool own;
-    private final long bytes;
+    private volatile long bytes;
     private Pool source;
     private long heldBytes;
 
@@ -115,14 +123,26 @@ public final class MemoryLedger {
       return !settled.isDone();
     }
 
+    /** Counts bytes that are held already, so it never waits. Later claims wait for any excess. */
+    public void resize(long newBytes) {
+      if (newBytes != bytes) {
+        bytes = newBytes;
+        hold(newBytes);
+      }
+    }
+
     /** Gives the bytes back, or stops waiting for them. It may be called again. */
     @Override
     public void close() {
+      hold(0);
+    }
+
+    private void hold(long newBytes) {
       List<Claim> woken = new ArrayList<>(0);
       synchronized (MemoryLedger.this) {
         leaveQueues();
-        source.usedBytes -= heldBytes;
-        heldBytes = 0;
+        source.usedBytes += newBytes - heldBytes;
+        heldBytes = newBytes;
         for (Pool pool : List.of(own, common)) {
           while (!pool.waiting.isEmpty() && pool.fits(pool.waiting.getFirst().bytes)) {
             Claim first = pool.waiting.getFirst();

@@ -1,5 +1,8 @@
 package keystone.wire;
 
+import keystone.runtime.MemoryLedger.Claim;
+import org.jspecify.annotations.Nullable;
+
 /** The other end of a conversation. Use it only on the loop that it came from. */
 public interface Peer {
   /** The longest that a lazy message waits. */
@@ -33,6 +36,14 @@ public interface Peer {
    */
   default boolean isStillSending() {
     return backlogBytes() > 256 << 10;
+  }
+
+  /**
+   * Claims room among all the replies that this process has yet to send, or returns null if one of
+   * this size needs none. Send it once the claim is granted, and close the claim in any case.
+   */
+  default @Nullable Claim claimRoomFor(long replyBytes) {
+    return null;
   }
 
   /** Asks the system, so it is not for a hot path. Unlike the rest, any thread may call it. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
+import keystone.runtime.MemoryLedger.Claim;
 import keystone.wire.Envelope;
 import keystone.wire.Message;
 import keystone.wire.Peer;
@@ -86,6 +87,11 @@ public final class BatchReceiver implements Receiver {
     @Override
     public long backlogBytes() {
       return connection.backlogBytes();
+    }
+
+    @Override
+    public @Nullable Claim claimRoomFor(long replyBytes) {
+      return connection.claimRoomFor(replyBytes);
     }
   }
 }

@@ -8,11 +8,13 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.runtime.MemoryLedger.Claim;
 import keystone.wire.Address;
 import keystone.wire.ConnectionLevel;
 import keystone.wire.Message;
@@ -38,6 +40,7 @@ abstract class Connection implements Peer {
   private final NettyLoop loop;
   private final Receiver receiver;
   private final Runnable flush = this::flush;
+  private final Backlog backlog;
   private ByteWriter output = new ByteWriter();
   private @Nullable Handler current;
   private ConnectionLevel level;
@@ -48,6 +51,7 @@ abstract class Connection implements Peer {
   Connection(NettyLoop loop, Receiver receiver) {
     this.loop = loop;
     this.receiver = receiver;
+    backlog = new Backlog(loop);
     level = new ConnectionLevel(loop.level());
   }
 
@@ -86,12 +90,13 @@ abstract class Connection implements Peer {
     boolean room = hasRoom();
     if (room) {
       Frames.write(output, level.forSending(), message);
+      chargeBacklog();
     }
     return room;
   }
 
   private boolean hasRoom() {
-    if (backlogBytes() > MAX_BACKLOG_BYTES) {
+    if (backlogBytes() > MAX_BACKLOG_BYTES || backlog.isInTheWay()) {
       // Breaking the connection tells both ends that something was lost.
       LOG.warn("Dropping the connection to {}, which is too far behind", this);
       loop.atEndOfTurn(this::broke);
@@ -106,6 +111,15 @@ abstract class Connection implements Peer {
     ChannelOutboundBuffer unsent =
         current == null ? null : current.channel.unsafe().outboundBuffer();
     return output.size() + (unsent == null ? 0 : unsent.totalPendingWriteBytes());
+  }
+
+  @Override
+  public final @Nullable Claim claimRoomFor(long replyBytes) {
+    return backlog.claimFor(replyBytes, backlogBytes());
+  }
+
+  private void chargeBacklog() {
+    backlog.set(backlogBytes());
   }
 
   @Override
@@ -137,11 +151,17 @@ abstract class Connection implements Peer {
     level = new ConnectionLevel(loop.level());
     discardOutput();
     if (old != null) {
+      old.endArrival();
       old.channel.close();
     }
   }
 
   final void discardOutput() {
+    clearOutput();
+    chargeBacklog();
+  }
+
+  private void clearOutput() {
     // One large message must not leave a large buffer on each of a thousand quiet connections.
     int capacity = output.array().length;
     sparseFlushes =
@@ -178,8 +198,21 @@ abstract class Connection implements Peer {
       Channel channel = current.channel;
       ByteBuf bytes =
           channel.alloc().directBuffer(output.size()).writeBytes(output.array(), 0, output.size());
-      discardOutput();
-      channel.writeAndFlush(bytes, channel.voidPromise());
+      chargeBacklog();
+      clearOutput();
+      if (backlog.isCharged()) {
+        channel.writeAndFlush(bytes).addListener(written -> chargeAfter(written, channel));
+      } else {
+        channel.writeAndFlush(bytes, channel.voidPromise());
+      }
+    }
+  }
+
+  private void chargeAfter(Future<?> written, Channel channel) {
+    // The channel counts the bytes as unsent until its listeners have returned.
+    loop.execute(this::chargeBacklog);
+    if (!written.isSuccess()) {
+      channel.close();
     }
   }
 
@@ -188,6 +221,7 @@ abstract class Connection implements Peer {
     final Channel channel;
     final Frames frames = new Frames(level, Connection.this::answersTo);
     boolean greeted;
+    private @Nullable Arrival arrival;
 
     Handler(Channel channel) {
       this.channel = channel;
@@ -219,8 +253,21 @@ abstract class Connection implements Peer {
         endedOne = true;
         receiver.receive(Connection.this, frame.readByte(), frame);
       }
-      if (!endedOne && isCurrent() && frames.isMidFrame()) {
+      if (endedOne) {
+        endArrival();
+        frames.trim();
+      } else if (isCurrent() && frames.isMidFrame()) {
         receiver.arriving(Connection.this);
+      }
+      if (arrival == null && isCurrent() && frames.awaitedLargeBytes() > 0) {
+        arrival = new Arrival(loop, channel, frames.awaitedLargeBytes());
+      }
+    }
+
+    void endArrival() {
+      if (arrival != null) {
+        arrival.close();
+        arrival = null;
       }
     }
 

@@ -67,16 +67,17 @@ final class Frames {
     if (start == end) {
       start = 0;
       end = 0;
-      if (bytes.length > KEPT_BUFFER_BYTES) {
-        bytes = new byte[count];
-      }
     }
     if (bytes.length - end < count) {
       System.arraycopy(bytes, start, bytes, 0, end - start);
       end -= start;
       start = 0;
       if (bytes.length - end < count) {
-        bytes = Arrays.copyOf(bytes, 2 * (end + count));
+        int doubled = 2 * (end + count);
+        int largeBytes = awaitedLargeBytes();
+        int roomBytes =
+            largeBytes == 0 ? doubled : Math.max(end, Integer.BYTES + largeBytes) + count;
+        bytes = Arrays.copyOf(bytes, Math.min(doubled, roomBytes));
       }
     }
     data.readBytes(bytes, end, count);
@@ -93,6 +94,21 @@ final class Frames {
       level.received(frame.level());
     }
     return frame;
+  }
+
+  /** The length of the frame that has begun, if a connection may not keep so much. Else 0. */
+  int awaitedLargeBytes() {
+    int length = greeted && end - start >= 4 ? new ByteReader(bytes, start, 4).readInt() : 0;
+    return length > KEPT_BUFFER_BYTES ? length : 0;
+  }
+
+  /** Gives back the room of large frames that have been returned. */
+  void trim() {
+    if (bytes.length > KEPT_BUFFER_BYTES && end - start < bytes.length / 2) {
+      bytes = Arrays.copyOfRange(bytes, start, end);
+      end -= start;
+      start = 0;
+    }
   }
 
   boolean isMidFrame() {
