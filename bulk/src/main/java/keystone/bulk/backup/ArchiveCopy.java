@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,7 +67,7 @@ final class ArchiveCopy {
       lastHeader = latestFirst.getFirst();
       long end = lastHeader.through();
       long unbrokenFrom =
-          HistoryLayout.chain(latestFirst, 0, end).stream()
+          HistoryLayout.chain(latestFirst, 0, end, _ -> "").stream()
               .mapToLong(Entry::after)
               .min()
               .orElse(end);
@@ -88,19 +89,49 @@ final class ArchiveCopy {
     lastHeader = null;
   }
 
-  /**
-   * Throws unless the cluster has the copy's last epoch, or may have given it up. One that was put
-   * back to a snapshot repeats its versions, but not the nonces in its names.
-   */
-  void requireSameHistory(HistoryState.Archive archive) {
-    if (lastHeader != null
-        && lastHeader.through() > archive.start()
-        && !Copies.exists(
-            bucket.source(), lastHeader.object().name(), lastHeader.object().sizeBytes())) {
-      throw new BulkException(
-          "the cluster's bucket lacks %s, which the copy has. If the cluster was put back to an earlier state, give its follower a new bucket."
-              .formatted(lastHeader.object().name()));
+  /** Throws unless the copy's last epoch is of the cluster's history. */
+  void requireSame(FollowedHistory history) {
+    Mark mark = lastHeader == null ? Mark.NONE : markOf(lastHeader.object());
+    if (mark.isKnown()) {
+      var _ = history.require(mark);
+      requireInSource(history.look().state().archive());
+    } else if (lackedBySource(history.look().state().archive()).isPresent()
+        // The cluster may have given it up meanwhile.
+        && lastHeader(history.look().state().archive()).isPresent()) {
+      throw FollowedHistory.parted();
     }
+  }
+
+  /** Machines that are put back with their memory repeat even an office, but not a whole name. */
+  private void requireInSource(HistoryState.Archive archive) {
+    lackedBySource(archive)
+        .ifPresent(last -> {
+          throw new BulkException(
+              "the cluster's bucket lacks %s, which the copy has. If the cluster was put back to an earlier state, give its follower a new bucket."
+                  .formatted(last.name()));
+        });
+  }
+
+  private Optional<BlobInfo> lackedBySource(HistoryState.Archive archive) {
+    return lastHeader(archive)
+        .filter(last -> !Copies.exists(bucket.source(), last.name(), last.sizeBytes()));
+  }
+
+  private Mark markOf(BlobInfo header) {
+    try {
+      return Copies.unlessGone(bucket.target(), header)
+          .map(bytes -> Epoch.decode(bytes, header.name()).mark())
+          .orElse(Mark.NONE);
+    } catch (FormatException _) {
+      return Mark.NONE;
+    }
+  }
+
+  /** The header that the next one is to follow, unless a pruning may have deleted it. */
+  Optional<BlobInfo> lastHeader(HistoryState.Archive archive) {
+    return Optional.ofNullable(lastHeader)
+        .filter(last -> last.through() > archive.start())
+        .map(Entry::object);
   }
 
   /**
@@ -110,7 +141,8 @@ final class ArchiveCopy {
    */
   void catchUp(HistoryState.Archive archive, LongConsumer progress) {
     if (archive.frontier() > reached) {
-      requireSameHistory(archive);
+      requireInSource(archive);
+
       for (List<Entry> batch :
           epochsThrough(archive).stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
         copy(batch);
@@ -136,9 +168,15 @@ final class ArchiveCopy {
             .stream()
             .filter(each ->
                 each.layout().equals(bucket.layout()) && each.through() <= archive.frontier())
+            .filter(each ->
+                each.through() < archive.frontier()
+                    || archive.header().isEmpty()
+                    || each.object().name().equals(archive.header()))
             .sorted(StoredHistory.IN_ORDER.reversed())
             .toList();
-    List<Entry> chain = HistoryLayout.chain(latestFirst, reached, archive.frontier());
+    List<Entry> chain =
+        HistoryLayout.chain(
+            latestFirst, reached, archive.frontier(), later -> read(later).epoch.previous());
     if (chain.isEmpty() || chain.getLast().after() > reached) {
       throw new Gap("the cluster no longer has the archive after version " + reached + ".");
     }

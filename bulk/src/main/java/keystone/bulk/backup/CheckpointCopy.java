@@ -22,7 +22,7 @@ import keystone.wire.history.HistoryState;
  * that has gone. The plan goes first, and the description last. Its methods block.
  */
 record CheckpointCopy(
-    FollowedCluster cluster, FollowerBucket bucket, Workers workers, Progress progress) {
+    FollowedHistory history, FollowerBucket bucket, Workers workers, Progress progress) {
 
   /** The ready ones of an owner epoch, but for those of backups, which last only a moment. */
   static List<Checkpoint> offered(HistoryState state, int ownerEpoch) {
@@ -36,8 +36,9 @@ record CheckpointCopy(
    * Needs a scheduled one among those offered.
    *
    * @param base is told the version of the latest scheduled one, as soon as the copy has it
+   * @return that one's description
    */
-  void run(HistoryState state, LongConsumer base) {
+  BlobInfo run(HistoryState state, LongConsumer base) {
     List<Checkpoint> rest = new ArrayList<>(offered(state, bucket.layout().ownerEpoch()));
     Checkpoint latest =
         rest.reversed().stream().filter(Checkpoint::isScheduled).findFirst().orElseThrow();
@@ -46,11 +47,12 @@ record CheckpointCopy(
     long first = firstUseful(listing, state.archive().start());
     Map<String, Long> held = new HashMap<>();
     listing.forEach(object -> held.put(object.name(), object.sizeBytes()));
-    copy(latest, held);
+    Described described = copy(latest, held);
     base.accept(latest.version());
     rest.reversed().stream()
         .filter(each -> !each.isScheduled() || each.version() >= first)
         .forEach(each -> copy(each, held));
+    return new BlobInfo(described.name(), described.bytes().length, 0);
   }
 
   /** No epoch of the copy will follow a scheduled checkpoint before this version. */
@@ -67,16 +69,16 @@ record CheckpointCopy(
         : Long.MAX_VALUE;
   }
 
-  private void copy(Checkpoint checkpoint, Map<String, Long> held) {
+  private Described copy(Checkpoint checkpoint, Map<String, Long> held) {
     Described described = describe(bucket, checkpoint);
     List<Map.Entry<String, Long>> lacking =
         described.objects().entrySet().stream()
             .filter(object -> !object.getValue().equals(held.get(object.getKey())))
             .toList();
     if (lacking.isEmpty() && held.containsKey(described.name())) {
-      return;
+      return described;
     }
-    bucket.plan(checkpoint.version(), cluster.mark(), described.objects().keySet());
+    bucket.plan(checkpoint.version(), history.seen(), described.objects().keySet());
     try (Passage passage = new Passage()) {
       workers.forEach(
           "Copying the checkpoint '" + checkpoint.name() + "'",
@@ -97,6 +99,7 @@ record CheckpointCopy(
         "Copied the checkpoint '%s' of %s, with %d of its %d objects."
             .formatted(
                 checkpoint.name(), described.time(), lacking.size(), described.objects().size()));
+    return described;
   }
 
   static Described describe(FollowerBucket bucket, Checkpoint checkpoint) {

@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,19 +49,21 @@ public record FollowedCluster(Sessions sessions, Loop loop, HistoryClient histor
     apply(new HistoryCommand.Unfollow(bucket));
   }
 
-  Mark mark() {
-    return sessions.with(ClusterSession::mark);
+  /** Empty if the cluster's history does not include the earlier one. */
+  Optional<Mark> markAfter(Mark earlier) {
+    return ask(() -> history.markAfter(earlier));
   }
 
-  /** Throws unless that is the cluster's bucket. Returns whether its history has the mark. */
-  boolean continues(BlobStore bucket, Mark mark) {
-    return sessions.with(session -> {
-      CommandLease.require(session, bucket);
-      return mark.equals(Mark.NONE) || session.includes(mark);
-    });
+  /** Throws unless that is the cluster's bucket. */
+  void requireOwn(BlobStore bucket) {
+    var _ =
+        sessions.with(session -> {
+          CommandLease.require(session, bucket);
+          return true;
+        });
   }
 
-  private HistoryReply ask(Supplier<CompletableFuture<HistoryReply>> call) {
+  private <T> T ask(Supplier<CompletableFuture<T>> call) {
     return Fibers.call(loop, () -> Fiber.await(call.get()));
   }
 }

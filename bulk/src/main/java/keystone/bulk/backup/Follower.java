@@ -7,10 +7,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
+import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
+import keystone.bulk.backup.FollowerBucket.Lost;
 import keystone.bulk.backup.FollowerBucket.Refusal;
 import keystone.bulk.backup.FollowerStanding.Lane;
 import keystone.bulk.cluster.ClusterSession;
@@ -38,6 +40,7 @@ public final class Follower implements AutoCloseable {
   private static final int PAUSES_AN_OUTAGE = 8;
 
   private final FollowedCluster cluster;
+  private final FollowedHistory history;
   private final HistoryLayout layout;
   private final Buckets buckets;
   private final Progress progress;
@@ -59,7 +62,8 @@ public final class Follower implements AutoCloseable {
     this.layout = new HistoryLayout(own.clusterId(), own.ownerEpoch());
     this.buckets = buckets;
     this.progress = progress;
-    standing = new FollowerStanding(cluster, buckets.address(), progress);
+    history = new FollowedHistory(cluster);
+    standing = new FollowerStanding(cluster, history, buckets.address(), progress);
   }
 
   /** Returns the cluster's layout, and throws if it cannot have a follower. */
@@ -73,12 +77,13 @@ public final class Follower implements AutoCloseable {
 
   /** Checks both buckets, and tells the cluster of the copy, which erasure then waits for. */
   public void start() {
-    HistoryReply now = cluster.look();
-    requireHistory(now.state());
-    FollowerStanding.requireRoom(now, buckets.address());
-    archive.open(FollowerBucket::reserve);
-    archive.resume(archive.bucket()).requireSameHistory(now.state().archive());
-    standing.report(now);
+    disowningIfLost(() -> {
+      HistoryReply now = history.look();
+      requireHistory(now.state());
+      FollowerStanding.requireRoom(now, buckets.address());
+      var _ = archive.resume(archive.open(FollowerBucket::reserve));
+      standing.report(now);
+    });
   }
 
   /** Follows until something is wrong that no later attempt can mend, and throws that. */
@@ -98,7 +103,7 @@ public final class Follower implements AutoCloseable {
   /** Does what is due in both lanes, one after the other, and throws at the first failure. */
   public void catchUp() {
     for (Worker lane : List.of(checkpoints, archive, checkpoints)) {
-      lane.step(cluster.look());
+      disowningIfLost(() -> lane.step(history.look()));
     }
   }
 
@@ -120,6 +125,15 @@ public final class Follower implements AutoCloseable {
     }
   }
 
+  private void disowningIfLost(Runnable work) {
+    try {
+      work.run();
+    } catch (Lost e) {
+      standing.disown(e);
+      throw e;
+    }
+  }
+
   private Workers workers(Progress shown) {
     return new Workers(Copies.WORKERS, shown, this::requireNoEnd);
   }
@@ -135,6 +149,7 @@ public final class Follower implements AutoCloseable {
   private abstract class Worker {
     private final Lane lane;
     private @Nullable FollowerBucket bucket;
+    private @Nullable HistoryReply answered;
 
     Worker(Lane lane) {
       this.lane = lane;
@@ -156,23 +171,25 @@ public final class Follower implements AutoCloseable {
     void repeat() {
       for (long soundAtNanos = System.nanoTime(); ; ) {
         requireNoEnd();
-        HistoryReply now = null;
+        answered = null;
         Duration pause = POLL;
         try {
-          now = cluster.look();
-          step(now);
+          disowningIfLost(() -> {
+            answered = history.look();
+            step(answered);
+          });
           soundAtNanos = System.nanoTime();
         } catch (Refusal e) {
-          standing.complain(lane, e, now);
+          standing.complain(lane, e, answered);
           throw e;
         } catch (BulkException
             | BlobException
             | KeystoneException
             | FormatException
             | UncheckedIOException e) {
-          standing.complain(lane, e, now);
+          standing.complain(lane, e, answered);
           // Asking the directory again costs nothing.
-          if (now != null) {
+          if (answered != null) {
             pause = pauseAfter(e, System.nanoTime() - soundAtNanos);
           }
         }
@@ -198,11 +215,17 @@ public final class Follower implements AutoCloseable {
           new FollowerBucket(layout, buckets.source.get(), buckets.target.get());
       bucket = opened;
       check.accept(opened);
-      if (!cluster.continues(opened.source(), opened.latestMark())) {
-        throw new Refusal(
-            "that bucket follows a copy of this cluster that has gone another way. Use a new one.");
-      }
+      cluster.requireOwn(opened.source());
+      var _ = history.require(opened.latestMark());
       return opened;
+    }
+
+    /** Starts again from what the copy has, if it has been put back or has lost an object. */
+    void requireStillThere(BlobInfo written) {
+      if (!bucket().holds(written)) {
+        standing.doubt(written.name());
+        close();
+      }
     }
 
     void close() {
@@ -223,7 +246,9 @@ public final class Follower implements AutoCloseable {
 
     ArchiveCopy resume(FollowerBucket bucket) {
       if (copy == null) {
-        copy = new ArchiveCopy(bucket, workers(Progress.SILENT));
+        ArchiveCopy found = new ArchiveCopy(bucket, workers(Progress.SILENT));
+        found.requireSame(history);
+        copy = found;
         standing.archived(copy.reached());
       }
       return copy;
@@ -231,8 +256,9 @@ public final class Follower implements AutoCloseable {
 
     @Override
     void work(HistoryReply now) {
-      ArchiveCopy epochs = resume(bucket());
       HistoryState.Archive kept = now.state().archive();
+      resume(bucket()).lastHeader(kept).ifPresent(this::requireStillThere);
+      ArchiveCopy epochs = resume(bucket());
       long base = standing.base();
       // The archive of an idle cluster ends before its first checkpoint.
       boolean isIdle = epochs.reached() < kept.start() && kept.frontier() <= epochs.reached();
@@ -276,6 +302,7 @@ public final class Follower implements AutoCloseable {
   private final class CheckpointLane extends Worker {
     private List<Checkpoint> copied = List.of();
     private List<Checkpoint> prunedFor = List.of();
+    private @Nullable BlobInfo base;
 
     CheckpointLane() {
       super(Lane.CHECKPOINTS);
@@ -288,9 +315,13 @@ public final class Follower implements AutoCloseable {
       if (offered.stream().noneMatch(Checkpoint::isScheduled)) {
         return;
       }
-      if (!offered.equals(copied)) {
-        new CheckpointCopy(cluster, bucket(), workers(progress), progress)
-            .run(state, standing::based);
+      if (base != null && offered.equals(copied)) {
+        requireStillThere(base);
+      }
+      if (!offered.equals(copied) || standing.base() == 0) {
+        base =
+            new CheckpointCopy(history, bucket(), workers(progress), progress)
+                .run(state, standing::based);
         copied = offered;
       }
       long start = state.archive().start();

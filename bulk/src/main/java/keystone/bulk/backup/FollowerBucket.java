@@ -24,10 +24,21 @@ import keystone.wire.directory.Mark;
  */
 record FollowerBucket(HistoryLayout layout, BlobStore source, BlobStore target) {
   /** No later attempt would fare better. */
-  static final class Refusal extends BulkException {
+  static class Refusal extends BulkException {
     private static final long serialVersionUID = 1;
 
     Refusal(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * One after which the bucket is no copy of the cluster's history, so it must not count as one.
+   */
+  static final class Lost extends Refusal {
+    private static final long serialVersionUID = 1;
+
+    Lost(String message) {
       super(message);
     }
   }
@@ -65,7 +76,7 @@ record FollowerBucket(HistoryLayout layout, BlobStore source, BlobStore target) 
   void requireHeld(Set<Long> others) {
     requireUnclaimed(others);
     if (Copies.find(target, layout.reservation()).isEmpty()) {
-      throw new Refusal("the copy has been deleted. Start the follower again for a new one.");
+      throw new Lost("the copy has been deleted. Start the follower again for a new one.");
     }
   }
 
@@ -99,7 +110,7 @@ record FollowerBucket(HistoryLayout layout, BlobStore source, BlobStore target) 
     Set<Long> clusters = new HashSet<>(others);
     clusters.add(layout.clusterId());
     if (clusters.stream().anyMatch(each -> Copies.await(Markers.isClaimed(target, each)))) {
-      throw new Refusal(
+      throw new Lost(
           "that bucket is the cluster's own, or a restore in place has taken the copy over. Use another.");
     }
   }
@@ -143,6 +154,10 @@ record FollowerBucket(HistoryLayout layout, BlobStore source, BlobStore target) 
         Adoption.mark(target, mark.name());
       }
     }
+  }
+
+  boolean holds(BlobInfo object) {
+    return Copies.exists(target, object.name(), object.sizeBytes());
   }
 
   List<Entry> list(String folder) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
+import keystone.wire.directory.Mark;
 import keystone.wire.history.FollowerReport;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
@@ -21,18 +22,23 @@ final class FollowerStanding {
   }
 
   private final FollowedCluster cluster;
+  private final FollowedHistory history;
   private final String bucket;
   private final Progress progress;
   private final Map<Lane, String> troubles = new EnumMap<>(Lane.class);
   private long archived;
   private long base;
   private long swept;
+  private boolean isInDoubt;
+  private boolean isLost;
   private BucketResidue residue = BucketResidue.NONE;
   private @Nullable FollowerReport told;
   private long toldAt;
 
-  FollowerStanding(FollowedCluster cluster, String bucket, Progress progress) {
+  FollowerStanding(
+      FollowedCluster cluster, FollowedHistory history, String bucket, Progress progress) {
     this.cluster = cluster;
+    this.history = history;
     this.bucket = bucket;
     this.progress = progress;
   }
@@ -61,6 +67,28 @@ final class FollowerStanding {
 
   synchronized void based(long version) {
     base = version;
+    isInDoubt = false;
+  }
+
+  /** The copy has lost something, so it counts for nothing until its checkpoint has been found. */
+  synchronized void doubt(String lacking) {
+    progress.note("The copy has lost " + lacking + ", so it is checked and made whole again.");
+    isInDoubt = true;
+    archived = 0;
+    base = 0;
+    swept = 0;
+  }
+
+  /** Has the directory count the copy, if it knows of it, as empty and unpruned from now on. */
+  synchronized void disown(FollowerBucket.Lost reason) {
+    isLost = true;
+    if (cluster.look().follower(bucket).isPresent()) {
+      cluster.apply(
+          new HistoryCommand.Follow(
+              new FollowerReport(
+                  bucket, 0, 0, BucketResidue.NONE, String.valueOf(reason.getMessage())),
+              Mark.NONE));
+    }
   }
 
   synchronized long swept() {
@@ -97,10 +125,13 @@ final class FollowerStanding {
    * Logs any news, or what another follower of this bucket has since logged something worse over.
    */
   synchronized void report(HistoryReply now) {
+    if (isLost) {
+      return;
+    }
     FollowerReport own =
         new FollowerReport(
             bucket,
-            Math.max(archived, base),
+            isInDoubt ? 0 : Math.max(archived, base),
             swept,
             residue,
             troubles.values().stream().findFirst().orElse(""));
@@ -109,7 +140,7 @@ final class FollowerStanding {
         && (now.version() < toldAt || logged.filter(other -> !isWorse(other, own)).isPresent())) {
       return;
     }
-    HistoryReply after = cluster.apply(new HistoryCommand.Follow(own));
+    HistoryReply after = cluster.apply(new HistoryCommand.Follow(own, history.seen()));
     requireRoom(after, bucket);
     told = own;
     toldAt = after.version();

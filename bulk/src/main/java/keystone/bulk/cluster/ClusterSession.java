@@ -8,8 +8,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.directory.client.AdminClient;
 import keystone.directory.client.HistoryClient;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.proxy.core.ProxyCore;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.system.Administration;
@@ -79,15 +77,7 @@ public final class ClusterSession implements AutoCloseable {
 
   /** Whether the history passed through a point, as that of a copy or a rewind need not have. */
   public boolean includes(Mark mark) {
-    try {
-      ask(new AdminCommand.RequireHistory(mark));
-      return true;
-    } catch (KeystoneException e) {
-      if (e.code() != ErrorCode.ARGUMENT) {
-        throw e;
-      }
-      return false;
-    }
+    return on(loop, () -> Fiber.await(history.markAfter(mark))).isPresent();
   }
 
   /** Runs the work on a fiber, and throws what it throws. Any number of threads may call. */

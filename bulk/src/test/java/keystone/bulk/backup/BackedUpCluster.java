@@ -23,6 +23,7 @@ import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentWriter;
 import keystone.wire.directory.Mark;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /** As much of a cluster as a backup to a bucket sees. A test says which segments its graph has. */
@@ -123,7 +124,8 @@ final class BackedUpCluster implements BucketBackup.Cluster {
                 taken,
                 1,
                 PointChoiceTest.SCHEMA,
-                List.of(manifest.toArray())),
+                List.of(manifest.toArray()),
+                Lineage.UNKNOWN),
             Priority.DURABILITY)
         .join();
     return Optional.of(taken);

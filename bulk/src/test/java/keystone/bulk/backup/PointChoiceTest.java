@@ -15,6 +15,7 @@ import keystone.store.history.Description;
 import keystone.store.history.HistoryLayout;
 import keystone.store.history.StoredHistory;
 import keystone.wire.history.Checkpoint;
+import keystone.wire.history.Lineage;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,7 +114,8 @@ final class PointChoiceTest {
     blobs
         .put(
             layout.description(version, timeMillis, 7),
-            Description.encode(Level.FIRST.number(), checkpoint, 1, SCHEMA, List.of()),
+            Description.encode(
+                Level.FIRST.number(), checkpoint, 1, SCHEMA, List.of(), Lineage.UNKNOWN),
             Priority.DURABILITY)
         .join();
   }

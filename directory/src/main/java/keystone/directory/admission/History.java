@@ -66,7 +66,7 @@ public final class History {
       return false;
     }
     return witness.clusterId() == clusterId()
-        ? witness.dataVersion() > state.version() || !state.includes(witness.mark())
+        ? witness.dataVersion() > state.version() || state.excludes(witness.mark())
         : !hasNodes() && !witness.name().isEmpty();
   }
 

@@ -72,6 +72,11 @@ public final class AdminClient {
     return result;
   }
 
+  /** Drops its connection. A later call makes a new one. Call it on the loop. */
+  void close() {
+    link.close();
+  }
+
   private void send(long id, long deadlineNanos) {
     Call call = calls.get(id);
     if (call == null) {

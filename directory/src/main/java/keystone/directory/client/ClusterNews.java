@@ -92,7 +92,8 @@ final class ClusterNews {
               reply.session(),
               image,
               latest.decisions().with(reply.decisions()),
-              reply.slowProxies());
+              reply.slowProxies(),
+              reply.mark());
       watcher.accept(next, sentAtNanos);
       latest = next;
     }

@@ -1,11 +1,14 @@
 package keystone.directory.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
@@ -14,6 +17,8 @@ import keystone.wire.Calls;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.Mark;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
@@ -25,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  * as unavailable if no leader answers soon, and the call may then be repeated.
  */
 public final class HistoryClient {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final AdminClient admin;
   private final Calls<HistoryReply> calls;
   private final LeaderLink link;
   private final LongSupplier clusterId;
 
   public HistoryClient(Loop loop, Network network, List<Address> members, LongSupplier clusterId) {
+    this.admin = new AdminClient(loop, network, members);
     this.calls = new Calls<>(loop);
     this.link = new LeaderLink(network, members, new Replies());
     this.clusterId = clusterId;
@@ -73,9 +82,29 @@ public final class HistoryClient {
     return ask(command, 0, HistoryRequest.NO_IMAGE);
   }
 
+  /**
+   * Gives the mark that the directory has reached, unless its history did not pass through an
+   * earlier one (K20). That costs a whole status.
+   */
+  public CompletableFuture<Optional<Mark>> markAfter(Mark earlier) {
+    return admin
+        .call(
+            earlier.isKnown()
+                ? new AdminCommand.RequireHistory(earlier)
+                : new AdminCommand.Status(),
+            PATIENCE)
+        .thenApply(status -> Optional.of(status.mark()))
+        .exceptionallyCompose(failure ->
+            failure.getCause() instanceof KeystoneException refusal
+                    && refusal.code() == ErrorCode.ARGUMENT
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
   /** Drops its connections. A later call makes new ones. */
   public void close() {
     link.close();
+    admin.close();
   }
 
   private CompletableFuture<HistoryReply> ask(

@@ -3,6 +3,7 @@ package keystone.directory.client;
 import java.util.List;
 import keystone.model.TransactionId;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Mark;
 
 /**
  * A version to read at, with the routing, schema and commit decisions as of it. Immutable, so any
@@ -10,16 +11,18 @@ import keystone.wire.directory.ClusterImage;
  *
  * @param session the session that was live at this version, for new transaction ids
  * @param slowProxies the sessions of those to which drivers should send no work (P17)
+ * @param mark one of the same history, at this version or after it
  */
 public record ReadVersion(
     long version,
     long session,
     ClusterImage image,
     KnownDecisions decisions,
-    List<Long> slowProxies) {
-  /** One at which no proxy is slow. */
+    List<Long> slowProxies,
+    Mark mark) {
+  /** One at which no proxy is slow, of no known history. */
   public ReadVersion(long version, long session, ClusterImage image, KnownDecisions decisions) {
-    this(version, session, image, decisions, List.of());
+    this(version, session, image, decisions, List.of(), Mark.NONE);
   }
 
   /**

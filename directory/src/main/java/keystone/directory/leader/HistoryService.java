@@ -8,7 +8,10 @@ import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.CutoffLog;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
+import keystone.wire.directory.Mark;
+import keystone.wire.history.Checkpoint;
 import keystone.wire.history.Dating;
+import keystone.wire.history.FollowerReport;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryRequest;
@@ -54,13 +57,27 @@ final class HistoryService {
           }
         };
     HistoryCommand command = request.command();
-    if (command == null) {
+    if (command == null || isOfAnotherHistory(command)) {
       rounds.afterConfirmation(answer);
     } else {
       rounds.proposeDated(() ->
           new Command.ChangeHistory(command, clock.dating().millis(), clock.membersNowSeconds()));
       rounds.afterNext(answer);
     }
+  }
+
+  /** A report may have been on its way while the cluster was put back to a snapshot (K19). */
+  private boolean isOfAnotherHistory(HistoryCommand command) {
+    return command instanceof HistoryCommand.Follow(FollowerReport report, Mark seen)
+        && (report.through() > state.version() || (seen.isKnown() && !state.includes(seen)));
+  }
+
+  /** The earliest version that a header or a description has yet to be written of. */
+  private long oldestUnwritten() {
+    return state.history().state().listed().stream()
+        .filter(each -> !each.isReady())
+        .mapToLong(Checkpoint::version)
+        .reduce(state.history().bounds(state.version()).frontier(), Math::min);
   }
 
   private HistoryReply reply(HistoryRequest request) {
@@ -78,7 +95,8 @@ final class HistoryService {
         routes ? state.sessions().decisions() : NO_DECISIONS,
         routes ? lostPartitions.get() : List.of(),
         routes ? state.cutoffs() : CutoffLog.EMPTY,
-        state.followers());
+        state.followers(),
+        state.lineageSince(oldestUnwritten()));
   }
 
   /** An epoch that ends now is in doubt for as long as the archive has been held up (A16). */

@@ -26,6 +26,7 @@ import keystone.wire.directory.Slowness;
 import keystone.wire.directory.UploadBarrier;
 import keystone.wire.history.FollowerReport;
 import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.Lineage;
 import keystone.wire.history.RebuiltCopy;
 
 /**
@@ -53,6 +54,7 @@ public final class DirectoryState {
   private ClusterImage image;
   private OwnerRecord ownerRecord;
   private long version;
+  private long formerVersion;
   private long clusterId;
   private long secret;
   private int level;
@@ -88,6 +90,15 @@ public final class DirectoryState {
   /** Whether this state has been reached by way of the mark. */
   public boolean includes(Mark mark) {
     return mark.version() <= version && offices.agreesWith(mark);
+  }
+
+  /** Whether it is known not to have been. */
+  public boolean excludes(Mark mark) {
+    return !includes(mark) && !offices.mayHaveForgotten(mark);
+  }
+
+  public Lineage lineageSince(long first) {
+    return offices.since(first);
   }
 
   public ClusterImage image() {
@@ -221,6 +232,7 @@ public final class DirectoryState {
   }
 
   public void apply(long entryVersion, byte[] entry) {
+    formerVersion = version;
     version = entryVersion;
     catalog.beginEntry(version);
     placements.beginEntry();
@@ -261,7 +273,8 @@ public final class DirectoryState {
       case Command.Work(long session, SessionWork work) ->
           new SessionCommands(this, sessions, catalog, ids).apply(sessions.get(session), work);
       case Command.Change(PartitionRequest request) -> change(request);
-      case Command.TakeOffice(long office) -> offices.begin(office, version);
+      // Raft's empty entries are the new office's too. Another history may have commits there.
+      case Command.TakeOffice(long office) -> offices.begin(office, formerVersion + 1);
       case Command.Found found -> found(found);
       case Command.ChangeHistory change -> changeHistory(change);
       case Command.RaiseLevel(int next) -> raiseLevel(next);
@@ -350,7 +363,7 @@ public final class DirectoryState {
         reinstate(rebuilt);
       }
       case HistoryCommand.Release() when has(Level.SECOND) -> history.beginErasure(version);
-      case HistoryCommand.Follow(FollowerReport report) -> followers.hear(report);
+      case HistoryCommand.Follow(FollowerReport report, _) -> followers.hear(report);
       case HistoryCommand.Unfollow(String bucket) -> followers.forget(bucket);
       default -> {}
     }

@@ -1,15 +1,24 @@
 package keystone.directory.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.directory.Mark;
+import keystone.wire.history.Lineage;
 
 /** The latest terms of office, each with the version at which it began. */
 final class Offices {
-  /** A mark from before all of these is taken on trust. */
-  private static final int REMEMBERED = 1_024;
+  /** No history is known to include a mark from before all of these. */
+  private static final int REMEMBERED = 65_536;
+
+  /** Release 0.4.0 remembered only so many, so a list of fewer is complete. */
+  private static final int LEAST_REMEMBERED = 1_024;
+
+  /** A lineage has at least so many, so that histories which have just parted overlap. */
+  private static final int RECENT = 8;
 
   private final TreeMap<Long, Long> byFirstVersion = new TreeMap<>();
   private long current;
@@ -32,9 +41,23 @@ final class Offices {
   /** Whether the mark's office is the one that wrote its version, which must have been reached. */
   boolean agreesWith(Mark mark) {
     Map.Entry<Long, Long> inOffice = byFirstVersion.floorEntry(mark.version());
-    return inOffice == null
-        ? mark.office() == 0 || byFirstVersion.size() == REMEMBERED
-        : mark.office() == inOffice.getValue();
+    return inOffice == null ? !mark.isKnown() : mark.office() == inOffice.getValue();
+  }
+
+  boolean mayHaveForgotten(Mark mark) {
+    return byFirstVersion.size() >= LEAST_REMEMBERED && mark.version() < byFirstVersion.firstKey();
+  }
+
+  /** It reaches back to a version, if offices were recorded then. */
+  Lineage since(long version) {
+    List<Mark> firsts = new ArrayList<>();
+    for (Map.Entry<Long, Long> first : byFirstVersion.descendingMap().entrySet()) {
+      firsts.add(new Mark(first.getValue(), first.getKey()));
+      if (firsts.size() >= RECENT && first.getKey() <= version) {
+        break;
+      }
+    }
+    return new Lineage(List.copyOf(firsts.reversed()));
   }
 
   void write(ByteWriter out) {

@@ -53,7 +53,8 @@ final class Descriptions {
             checkpoint,
             turn.now().nextId(),
             catalog,
-            manifests);
+            manifests,
+            turn.now().lineage());
     HistoryLayout layout = new HistoryLayout(turn.image().clusterId(), checkpoint.ownerEpoch());
     turn.confirm(
         List.of(

@@ -75,7 +75,8 @@ final class Epochs {
             linksAfter(turn),
             image.catalog().feed().isOn()
                 ? now.cutoffs().since(after, image.catalog())
-                : CutoffLog.EMPTY);
+                : CutoffLog.EMPTY,
+            now.lineage());
     ByteBuffer encoded = epoch.encode();
     String header =
         turn.uploads()

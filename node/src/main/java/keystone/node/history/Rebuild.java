@@ -21,7 +21,6 @@ import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.history.Description;
-import keystone.store.history.HistoryLayout;
 import keystone.store.history.ReadAhead;
 import keystone.store.history.Replay;
 import keystone.store.history.RestorePoint;
@@ -112,7 +111,7 @@ public final class Rebuild {
     StoredHistory history =
         new StoredHistory(blobs, entry -> now.state().listed().stream().anyMatch(entry::isOf));
     RestorePoint point =
-        latestPoint(history, now.state())
+        latestPoint(history, now)
             .orElseThrow(() ->
                 new KeystoneException(
                     ErrorCode.ARGUMENT,
@@ -198,16 +197,11 @@ public final class Rebuild {
   }
 
   /** A new owner epoch's first checkpoint needs every partition, and so may be missing. */
-  private Optional<RestorePoint> latestPoint(StoredHistory history, HistoryState state) {
-    HistoryLayout today = HistoryUploads.layoutOf(image);
-    long frontier = state.archive().frontier();
+  private Optional<RestorePoint> latestPoint(StoredHistory history, HistoryReply now) {
+    HistoryState state = now.state();
     return history
-        .latestOwn(
-            today,
-            frontier,
-            state::isTakenBack,
-            epoch -> state.listed().stream().anyMatch(each -> each.ownerEpoch() == epoch))
-        .filter(found -> state.isArchiving() && found.version() >= frontier);
+        .latestOwn(HistoryUploads.layoutOf(image), now)
+        .filter(found -> state.isArchiving() && found.version() >= state.archive().frontier());
   }
 
   private HistoryReply look() {

@@ -26,7 +26,6 @@ import keystone.wire.directory.Listing;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.WorkDeadline;
-import keystone.wire.history.HistoryReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,9 +250,8 @@ public final class DirectoryAccess {
   }
 
   /** Makes a call about checkpoints, and waits. It is made again for as long as the wait lasts. */
-  public HistoryReply askHistory(
-      Function<HistoryClient, CompletableFuture<HistoryReply>> call, Lifeline lifeline) {
-    CompletableFuture<HistoryReply> result = new CompletableFuture<>();
+  public <T> T askHistory(Function<HistoryClient, CompletableFuture<T>> call, Lifeline lifeline) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     var _ = result.thenRunAsync(lifeline::wake, loop);
     toHome.send(() -> askUntilDone(call, result));
     try {
@@ -264,9 +262,8 @@ public final class DirectoryAccess {
     }
   }
 
-  private void askUntilDone(
-      Function<HistoryClient, CompletableFuture<HistoryReply>> call,
-      CompletableFuture<HistoryReply> result) {
+  private <T> void askUntilDone(
+      Function<HistoryClient, CompletableFuture<T>> call, CompletableFuture<T> result) {
     var _ =
         call.apply(hub.history())
             .whenComplete((reply, failure) -> {

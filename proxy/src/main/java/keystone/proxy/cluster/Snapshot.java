@@ -8,6 +8,7 @@ import keystone.directory.client.ReadVersion;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Mark;
 
 /**
  * A version that some of one loop's transactions read at. Until each has released it, {@link
@@ -48,6 +49,11 @@ public final class Snapshot {
 
   public long version() {
     return version.version();
+  }
+
+  /** None if it is a checkpoint's. */
+  public Mark mark() {
+    return version.mark();
   }
 
   public ClusterImage image() {

@@ -12,6 +12,7 @@ import keystone.model.value.Seal;
 import keystone.query.graph.Visibility;
 import keystone.runtime.Checked;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Mark;
 import keystone.wire.history.FeedKey;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +22,20 @@ import org.jspecify.annotations.Nullable;
  * changes before it, so format 2 has the key, the rank and the count at fixed widths, under a
  * {@link Seal}.
  *
- * @param ownerEpoch the bucket's, since a cluster that was put back to a snapshot uses versions
- *     again
+ * @param ownerEpoch the bucket's
  * @param rank how many transactions of its version have had events before its own
  * @param seq how many of its transaction's events have been passed
- * @param naming as {@link #namingBy} when it was given out. A plain cursor has it only if it is
- *     known
+ * @param naming as {@link #namingBy} when it was given out. An old plain cursor may lack it
  */
 record Cursor(
-    long clusterId, int ownerEpoch, FeedKey key, int rank, long seq, boolean isSealed, int naming) {
+    long clusterId,
+    int ownerEpoch,
+    FeedKey key,
+    int rank,
+    long seq,
+    boolean isSealed,
+    int naming,
+    Anchor anchor) {
   private static final int ANY_NAMING = 0;
   private static final int PLAIN_FORMAT = 1;
   private static final int FORMAT = 2;
@@ -38,7 +44,7 @@ record Cursor(
   private static final long RANKS = 1_000_000;
 
   /** The text of the cursor at the end of a version. */
-  static String after(long version, ClusterImage cluster, Visibility visibility) {
+  static String after(long version, Mark mark, ClusterImage cluster, Visibility visibility) {
     return new Cursor(
             cluster.clusterId(),
             cluster.ownerRecord().ownerEpoch(),
@@ -46,7 +52,8 @@ record Cursor(
             0,
             0,
             false,
-            cluster.has(Level.SECOND) ? namingBy(visibility) : ANY_NAMING)
+            cluster.has(Level.SECOND) ? namingBy(visibility) : ANY_NAMING,
+            new Anchor.Before(mark))
         .text(sealOf(cluster));
   }
 
@@ -73,7 +80,8 @@ record Cursor(
             in.readVarInt(),
             in.readVarLong(),
             false,
-            in.remaining() == 0 ? ANY_NAMING : in.readVarInt());
+            in.remaining() == 0 ? ANY_NAMING : in.readVarInt(),
+            Anchor.read(in));
       }
       ByteReader place = readerOf(seal.open(in.readBytes()));
       FeedKey key =
@@ -83,7 +91,14 @@ record Cursor(
               place.readEnum(FeedKey.Kind.values()),
               place.readLong());
       return new Cursor(
-          clusterId, ownerEpoch, key, place.readInt(), place.readLong(), true, place.readInt());
+          clusterId,
+          ownerEpoch,
+          key,
+          place.readInt(),
+          place.readLong(),
+          true,
+          place.readInt(),
+          Anchor.read(in));
     } catch (IllegalArgumentException | FormatException _) {
       throw unknown();
     }
@@ -91,6 +106,10 @@ record Cursor(
 
   static KeystoneException unknown() {
     return refusal("is not one that the change feed has given out");
+  }
+
+  static KeystoneException ofOtherHistory() {
+    return refusal("is from a history that a restore has discarded");
   }
 
   static KeystoneException refusal(String why) {
@@ -107,14 +126,14 @@ record Cursor(
    */
   Cursor at(FeedKey next) {
     if (next.version() != key.version()) {
-      return new Cursor(clusterId, ownerEpoch, next, 0, 0, isSealed, naming);
+      return new Cursor(clusterId, ownerEpoch, next, 0, 0, isSealed, naming, anchor);
     }
     return next.transaction().equals(key.transaction())
-        ? new Cursor(clusterId, ownerEpoch, next, rank, seq, isSealed, naming)
-        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0, isSealed, naming);
+        ? new Cursor(clusterId, ownerEpoch, next, rank, seq, isSealed, naming, anchor)
+        : new Cursor(clusterId, ownerEpoch, next, rank + 1, 0, isSealed, naming, anchor);
   }
 
-  Cursor pastEvent(boolean sealed, Visibility visibility) {
+  Cursor pastEvent(Anchor ofEpoch, boolean sealed, Visibility visibility) {
     requireSameNaming(visibility);
     return new Cursor(
         clusterId,
@@ -123,7 +142,8 @@ record Cursor(
         rank,
         seq + 1,
         sealed,
-        sealed ? namingBy(visibility) : ANY_NAMING);
+        sealed ? namingBy(visibility) : ANY_NAMING,
+        ofEpoch);
   }
 
   /** One vertex's second label can change the ids of all vertices of its first (D12). */
@@ -153,10 +173,9 @@ record Cursor(
       key.write(out);
       out.writeVarInt(rank);
       out.writeVarLong(seq);
-      if (naming != ANY_NAMING) {
-        out.writeVarInt(naming);
-      }
+      out.writeVarInt(naming);
     }
+    anchor.write(out);
     ByteWriter frame = new ByteWriter();
     Checked.write(out.toArray(), frame);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(frame.toArray());

@@ -9,8 +9,10 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
 import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Visibility;
+import keystone.wire.directory.Mark;
 import keystone.wire.history.HistoryReply;
 import keystone.wire.history.HistoryState;
 
@@ -18,6 +20,7 @@ import keystone.wire.history.HistoryState;
  * What a transaction reads the change feed through. Its methods block the fiber.
  *
  * @param version the one that the transaction reads
+ * @param mark that version's, unless it is a checkpoint's
  * @param isOfCheckpoint whether that is a checkpoint's
  * @param checkpoint is run between steps of work. It may wait, or throw
  * @param charge takes bytes from the transaction's memory, or gives them back if they are negative
@@ -28,6 +31,7 @@ public record FeedAccess(
     ArchiveLinks links,
     Lifeline lifeline,
     long version,
+    Mark mark,
     boolean isOfCheckpoint,
     Runnable checkpoint,
     LongConsumer charge,
@@ -40,11 +44,17 @@ public record FeedAccess(
           ErrorCode.FEED_OFF,
           "The change feed was turned on after the version that this transaction reads");
     }
-    return Cursor.after(version, directory.latestImage(), visibility.apply(catalog));
+    return Cursor.after(
+        version,
+        mark.isKnown() ? mark : latestMark(),
+        directory.latestImage(),
+        visibility.apply(catalog));
   }
 
   public String earliest() {
-    return Cursor.after(earliestIn(look()), directory.latestImage(), sight());
+    long first = earliestIn(look());
+    Mark later = latestMark();
+    return Cursor.after(first, later, directory.latestImage(), sight());
   }
 
   Visibility sight() {
@@ -80,15 +90,38 @@ public record FeedAccess(
               : "is older than the history that is kept");
     }
     if (after > now.version()) {
-      throw Cursor.refusal("is from a history that a restore has discarded");
+      throw Cursor.ofOtherHistory();
     }
     return now;
+  }
+
+  /** Throws if a cursor is of another history. An event's is checked again at its epoch (D3). */
+  void requireInHistory(Cursor cursor, HistoryReply now) {
+    boolean isEvents = cursor.isSealed() || cursor.anchor() instanceof Anchor.InEpoch;
+    if ((isEvents && cursor.key().version() > now.state().archive().frontier())
+        || (cursor.anchor() instanceof Anchor.Before(Mark later) && !includes(later, now))) {
+      throw Cursor.ofOtherHistory();
+    }
+  }
+
+  private boolean includes(Mark other, HistoryReply now) {
+    Mark known = other.office() == mark.office() ? other : now.lineage().markAt(other.version());
+    return other.version() <= now.version()
+        && (known.isKnown()
+            ? known.equals(other)
+            : directory.askHistory(history -> history.markAfter(other), lifeline).isPresent());
+  }
+
+  private Mark latestMark() {
+    Snapshot latest = directory.awaitSnapshot(lifeline);
+    latest.release();
+    return latest.mark();
   }
 
   /** Afterwards the process's catalog is no older than the reply. */
   private HistoryReply look() {
     HistoryReply reply = directory.askHistory(HistoryClient::look, lifeline);
-    directory.awaitSnapshot(lifeline).release();
+    var _ = latestMark();
     return reply;
   }
 

@@ -80,7 +80,10 @@ public final class FeedEvents {
         cursor = cursor.at(record.key());
       }
       if (subject != null) {
-        cursor = cursor.at(record.key()).pastEvent(!records.isOfFirstLevel(), access.sight());
+        cursor =
+            cursor
+                .at(record.key())
+                .pastEvent(records.anchor(), !records.isOfFirstLevel(), access.sight());
         TransactionId id = record.key().transaction();
         return Optional.of(
             new ChangeEvent(

@@ -30,6 +30,7 @@ final class FeedRecords implements AutoCloseable {
   // Those of the epoch that is being merged.
   private CutoffLog cutoffs = CutoffLog.EMPTY;
   private int level = Level.NEWEST;
+  private Anchor anchor = Anchor.NONE;
 
   /** The versions being merged are those after the one, and through the other. */
   private long after;
@@ -44,6 +45,7 @@ final class FeedRecords implements AutoCloseable {
     this.mayHideKeys = mayHideKeys;
     through = start.key().passedVersion();
     directory = access.lookFrom(through);
+    access.requireInHistory(start, directory);
     access.requireNotPastCheckpoint(start);
     archive = new ArchiveReader(access.links(), access.lifeline(), () -> access.lookFrom(after));
   }
@@ -79,6 +81,11 @@ final class FeedRecords implements AutoCloseable {
     return cutoffs.at(key.version(), type);
   }
 
+  /** For the cursors of the latest record's epoch. */
+  Anchor anchor() {
+    return anchor;
+  }
+
   /** Whether a proxy of release 0.3.0, which opens no sealed cursor, may read the latest record. */
   boolean isOfFirstLevel() {
     return !Level.SECOND.isIn(level);
@@ -110,6 +117,12 @@ final class FeedRecords implements AutoCloseable {
   private void open(Epoch epoch) {
     through = epoch.through();
     level = epoch.level();
+    anchor = Anchor.InEpoch.of(epoch);
+    if (start.key().version() > after
+        && start.anchor() instanceof Anchor.InEpoch own
+        && !own.equals(anchor)) {
+      throw Cursor.ofOtherHistory();
+    }
     if (start.key().version() > after && !isOfFirstLevel() && !start.isSealed()) {
       throw Cursor.unknown();
     }

@@ -89,6 +89,7 @@ record ClientFeed(ClientManagement client) implements ChangeFeed {
         client.services().archive(),
         client.caller().lifeline(),
         attempt.snapshot().version(),
+        attempt.snapshot().mark(),
         attempt.snapshot().isOfCheckpoint(),
         attempt::checkpoint,
         attempt::charge,

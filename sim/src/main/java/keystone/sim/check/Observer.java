@@ -17,7 +17,7 @@ import keystone.wire.storage.Relayed;
  * Sees every message and every committed entry of the directory's log, and checks the invariants.
  */
 public final class Observer {
-  private final DirectoryState truth = new DirectoryState();
+  private DirectoryState truth = new DirectoryState();
   private final CommitOrder order = new CommitOrder();
   private final PreparedBeforeCommit preparedFirst = new PreparedBeforeCommit();
   private final SoundFences fences = new SoundFences();
@@ -36,6 +36,12 @@ public final class Observer {
     Observer observer = new Observer();
     observer.checks = false;
     return observer;
+  }
+
+  /** Gives what puts it back to now, along with its cluster. It must be one without checks. */
+  public Runnable snapshot() {
+    byte[] saved = truth.snapshot();
+    return () -> truth = DirectoryState.restore(saved);
   }
 
   /** Is told of each storage process, so that invariants can look inside. */

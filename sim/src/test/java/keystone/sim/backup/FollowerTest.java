@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real follower on a simulated cluster (K17 to K19). */
@@ -406,6 +408,81 @@ final class FollowerTest {
             second, "history/backups/.*", () -> estate.meanwhile(() -> site.follow(second)));
     assertThatThrownBy(() -> site.backUp(ofBackup, "tuesday", 1, 1))
         .hasMessageContaining("follower's copy");
+  }
+
+  /** Release 0.4.0 went on to copy the checkpoints of a cluster that had been put back. */
+  @ParameterizedTest
+  @EnumSource(names = {"THIRD", "FOURTH"})
+  void aCopyThatHasTwoHistoriesGivesOneAndCountsForNothing(Level level) {
+    Site mixed = Site.ofLevel(level, estate, 2, newBucket());
+    Consumer<Runnable> disks = mixed.snapshot();
+    Runnable objects = Stored.snapshot(mixed.bucket);
+    List<Object> lost = writeMany(mixed, "lost", 100);
+    mixed.follow(copy);
+    disks.accept(objects);
+    List<Object> kept = writeMany(mixed, "kept", 1);
+    mixed.run("CALL keystone.checkpoint('after')");
+    Stored.copy(mixed.bucket, copy, name -> !name.contains("epochs") && !name.contains("claim"));
+
+    // Only marks prove that the later checkpoint has replaced those epochs.
+    assertThat(restored(LATEST).run(NAMES))
+        .containsExactlyInAnyOrderElementsOf(level == Level.THIRD ? lost : kept);
+    assertThatThrownBy(() -> mixed.follow(copy)).hasMessageContaining("put back");
+  }
+
+  /** The bucket does not go back with the disks, and is too little ahead to show it. */
+  @Test
+  void headersOfAHistoryThatWasGivenUpAreNeitherRestoredNorRebuiltNorCopied() {
+    write("ann");
+    Consumer<Runnable> disks = site.snapshot();
+    Runnable objects = Stored.snapshot(site.bucket);
+    for (int round = 0; round < 3; round++) {
+      var _ = writeMany(site, "lost" + round + "-", 40);
+    }
+    MemoryBlobStore ahead = Stored.copyOf(site.bucket);
+    disks.accept(() -> {
+      objects.run();
+      Stored.copy(ahead, site.bucket, name -> name.matches(".*/(epochs|changes)/.*"));
+    });
+    List<Object> names = new ArrayList<>(List.of("ann"));
+    for (int round = 0; round < 4; round++) {
+      names.addAll(writeMany(site, "kept" + round + "-", round == 0 ? 1 : 50));
+      Site next = new Site(estate, 100 + restores++, newBucket());
+      next.restoreByCopy(site.bucket, LATEST);
+      assertThat(next.run(NAMES)).containsExactlyInAnyOrderElementsOf(names);
+      next.lose();
+      if (round == 0) {
+        site.loseDisks();
+        site.rebuild();
+        assertThat(site.run(NAMES)).containsExactlyInAnyOrderElementsOf(names);
+      }
+    }
+    site.follow(copy);
+    assertThat(restored(LATEST).run(NAMES)).containsExactlyInAnyOrderElementsOf(names);
+  }
+
+  private List<Object> writeMany(Site into, String prefix, int count) {
+    List<Object> names = new ArrayList<>();
+    for (int each = 0; each < count; each++) {
+      names.addAll(into.run("CREATE (p:Person {name: '" + prefix + each + "'}) RETURN p.name"));
+    }
+    estate.runFor(ARCHIVING);
+    return names;
+  }
+
+  @Test
+  void erasureWaitsForTheCopyOfAHistoryThatWasGivenUp() {
+    write("ann");
+    site.follow(copy);
+    Consumer<Runnable> disks = site.snapshot();
+    Runnable objects = Stored.snapshot(site.bucket);
+    write("<secret>");
+
+    assertThatThrownBy(() -> followAround(copy, () -> disks.accept(objects)))
+        .hasMessageContaining("put back");
+
+    assertThat(status().restorable()).isFalse();
+    assertThatThrownBy(site::erase).hasMessageContaining("has not been pruned");
   }
 
   /** Two simulations with one seed are one cluster, until they are told different things. */

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.bulk.ImportRequest;
@@ -40,6 +41,7 @@ import keystone.bulk.load.Importer;
 import keystone.bulk.mapping.ColumnOptions;
 import keystone.bulk.mapping.VertexFiles;
 import keystone.bulk.table.ReadOptions;
+import keystone.directory.admission.StoredLog;
 import keystone.directory.client.AdminClient;
 import keystone.directory.client.HistoryClient;
 import keystone.directory.client.HistoryErasure;
@@ -52,12 +54,12 @@ import keystone.node.replica.NodeSettings;
 import keystone.node.upkeep.ErasurePoll;
 import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.runtime.Fiber;
-import keystone.runtime.Loop;
 import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
+import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.store.StoreSettings;
@@ -208,25 +210,73 @@ final class Site {
   }
 
   void follow(BlobStore source, BlobStore target, Progress progress, Consumer<Follower> life) {
-    command(session -> {
-      FollowedCluster.Sessions same =
-          new FollowedCluster.Sessions() {
-            @Override
-            public <T> T with(Function<ClusterSession, T> work) {
-              return work.apply(session);
-            }
-          };
-      try (Follower follower =
-          new Follower(
-              new FollowedCluster(same, session.loop(), session.history()),
-              Follower.requireFit(session),
-              new Follower.Buckets(() -> source, () -> target, COPY),
-              progress)) {
+    try (Follower follower = newFollower(source, target, progress)) {
+      estate.command(() -> {
         follower.start();
         life.accept(follower);
+        return true;
+      });
+    }
+  }
+
+  /** As the command's, it has a session only for moments. Call it in {@link Estate#command}. */
+  Follower newFollower(BlobStore source, BlobStore target, Progress progress) {
+    SimProcess process = newProcess();
+    FollowedCluster.Sessions brief =
+        new FollowedCluster.Sessions() {
+          @Override
+          public <T> T with(Function<ClusterSession, T> work) {
+            List<SimProcess> started = new ArrayList<>();
+            estate.meanwhile(() -> started.add(newProcess()));
+            try {
+              return inSession(started.getFirst(), work);
+            } finally {
+              estate.meanwhile(started.getFirst()::kill);
+            }
+          }
+        };
+    return new Follower(
+        new FollowedCluster(
+            brief,
+            estate.shared(process),
+            new HistoryClient(process, process, cluster.directoryAddresses(), () -> 0)),
+        command(Follower::requireFit),
+        new Follower.Buckets(() -> source, () -> target, COPY),
+        progress);
+  }
+
+  /** Gives what puts every machine's disk back to how it is now, and runs something meanwhile. */
+  Consumer<Runnable> snapshot() {
+    List<SimDisk> disks = cluster.storage().stream().map(node -> node.disk().copy()).toList();
+    List<StoredLog> logs =
+        IntStream.range(0, cluster.directoryAddresses().size())
+            .mapToObj(cluster.consensus()::folder)
+            .toList();
+    Runnable truth = observer.snapshot();
+    return whileDown -> {
+      cluster.machines().forEach(Machine::kill);
+      proxies.clear();
+      estate.runFor(Duration.ofSeconds(1));
+      for (int at = 0; at < disks.size(); at++) {
+        cluster.storage().get(at).swapDisk(disks.get(at).copy());
       }
-      return true;
-    });
+      for (int at = 0; at < logs.size(); at++) {
+        cluster.consensus().setFolder(at, logs.get(at));
+      }
+      truth.run();
+      whileDown.run();
+      cluster.machines().forEach(Machine::start);
+      until(this::isWhole);
+    };
+  }
+
+  void order(AdminCommand command) {
+    cluster.order(command);
+  }
+
+  /** By the cluster's clocks. */
+  Instant now() {
+    return Instant.ofEpochMilli(watcher.epochMillis());
   }
 
   List<FollowerStatus> followers() {
@@ -462,17 +512,22 @@ final class Site {
   }
 
   <T> T command(Function<ClusterSession, T> work) {
-    SimProcess process = simulation.newProcess("command-" + commands++, build);
-    Loop loop = estate.shared(process);
+    SimProcess process = newProcess();
     try {
-      return estate.command(() -> {
-        try (ClusterSession session =
-            new ClusterSession(cluster.directoryAddresses(), loop, process)) {
-          return work.apply(session);
-        }
-      });
+      return estate.command(() -> inSession(process, work));
     } finally {
       process.kill();
+    }
+  }
+
+  private SimProcess newProcess() {
+    return simulation.newProcess("command-" + commands++, build);
+  }
+
+  private <T> T inSession(SimProcess process, Function<ClusterSession, T> work) {
+    try (ClusterSession session =
+        new ClusterSession(cluster.directoryAddresses(), estate.shared(process), process)) {
+      return work.apply(session);
     }
   }
 }

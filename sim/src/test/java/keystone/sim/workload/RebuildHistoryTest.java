@@ -27,6 +27,7 @@ import keystone.wire.history.Epoch;
 import keystone.wire.history.EpochLinks;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryRequest;
+import keystone.wire.history.Lineage;
 import keystone.wire.history.ShardOrder;
 import keystone.wire.storage.PinnedManifests;
 import org.junit.jupiter.api.Tag;
@@ -154,7 +155,8 @@ final class RebuildHistoryTest extends RebuildFixture {
             null,
             List.of(),
             EpochLinks.NONE,
-            CutoffLog.EMPTY);
+            CutoffLog.EMPTY,
+            Lineage.UNKNOWN);
     // It cannot be decoded, so a rebuild that takes it fails.
     simulation.await(
         blobs().put(former.epoch(foreign, 0, 1, 1), ByteBuffer.allocate(1), Priority.BACKGROUND),

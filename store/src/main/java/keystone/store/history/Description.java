@@ -9,6 +9,7 @@ import keystone.model.io.ByteReader;
 import keystone.store.manifest.Manifest;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.Framed;
+import keystone.wire.history.Lineage;
 
 /**
  * The whole database at one version, as objects in the bucket (K3). It is {@link Framed}, with the
@@ -18,6 +19,7 @@ import keystone.wire.history.Framed;
  * @param name its checkpoint's
  * @param nextId above every edge id and generated key that had been given out
  * @param manifests at their partitions
+ * @param lineage reaches back to its version
  */
 public record Description(
     int level,
@@ -26,7 +28,8 @@ public record Description(
     long timeMillis,
     long nextId,
     Catalog catalog,
-    List<Manifest> manifests) {
+    List<Manifest> manifests,
+    Lineage lineage) {
   /** Starts the names of the checkpoints that backups copy. */
   public static final String BACKUP = "backup:";
 
@@ -56,12 +59,18 @@ public record Description(
         in.readLong(),
         in.readVarLong(),
         Catalog.read(in),
-        in.readList(Manifest::read));
+        in.readList(Manifest::read),
+        Lineage.read(in));
   }
 
   /** Takes the manifests as their nodes encoded them. */
   public static ByteBuffer encode(
-      int level, Checkpoint checkpoint, long nextId, Catalog catalog, List<byte[]> manifests) {
+      int level,
+      Checkpoint checkpoint,
+      long nextId,
+      Catalog catalog,
+      List<byte[]> manifests,
+      Lineage lineage) {
     return Framed.encode(
         FORMAT,
         level,
@@ -72,6 +81,7 @@ public record Description(
           out.writeVarLong(nextId);
           catalog.write(out);
           out.writeList(manifests, (manifest, to) -> to.writeRaw(manifest, 0, manifest.length));
+          lineage.write(out);
         });
   }
 }

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -115,15 +116,30 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
   /**
    * Picks the epochs that lead back from a version without a gap, latest first, until one reaches
    * another version. They may end short of that.
+   *
+   * @param previous gives the name of the header before one. It is asked only where several would
+   *     do, since all but that one may be of a history that was given up (K20)
    */
-  public static List<Entry> chain(List<Entry> latestFirst, long after, long through) {
+  public static List<Entry> chain(
+      List<Entry> latestFirst, long after, long through, Function<Entry, String> previous) {
     List<Entry> chain = new ArrayList<>();
-    long from = through;
-    for (Entry epoch : latestFirst) {
-      if (from > after && epoch.through() >= from && epoch.after() < from) {
-        chain.add(epoch);
-        from = epoch.after();
+    List<Entry> reaching = new ArrayList<>();
+    int next = 0;
+    for (long from = through; from > after; from = chain.getLast().after()) {
+      while (next < latestFirst.size() && latestFirst.get(next).through() >= from) {
+        reaching.add(latestFirst.get(next++));
       }
+      long end = from;
+      reaching.removeIf(epoch -> epoch.after() >= end);
+      if (reaching.isEmpty()) {
+        break;
+      }
+      String named = reaching.size() == 1 || chain.isEmpty() ? "" : previous.apply(chain.getLast());
+      chain.add(
+          reaching.stream()
+              .filter(epoch -> epoch.object().name().equals(named))
+              .findAny()
+              .orElse(reaching.getFirst()));
     }
     return chain;
   }

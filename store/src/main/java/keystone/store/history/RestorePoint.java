@@ -1,10 +1,13 @@
 package keystone.store.history;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.FormatException;
 import keystone.wire.history.ChangeFileRef;
 import keystone.wire.history.Epoch;
+import keystone.wire.history.Lineage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,15 @@ public record RestorePoint(
     long nextId,
     Catalog catalog,
     List<ChangeFileRef> files) {
+  static FormatException otherHistory(Description base, long timeMillis) {
+    return new FormatException(
+        "the checkpoint '%s' of %s does not lead to %s: the cluster was put back to an earlier state, and they are of two histories"
+            .formatted(
+                base.name(),
+                Instant.ofEpochMilli(base.timeMillis()),
+                Instant.ofEpochMilli(timeMillis)));
+  }
+
   /** Keeps only the last epoch and the last catalog, since every epoch may have a whole one. */
   static final class Builder {
     private final HistoryLayout layout;
@@ -44,6 +56,11 @@ public record RestorePoint(
      * one counts, since a rebuild may have taken back what the earlier has there (Q10).
      */
     void add(Epoch epoch, long doubtMillis) {
+      Lineage before = last == null ? base.lineage() : last.lineage();
+      long joint = Math.max(base.version(), epoch.after());
+      if (epoch.lineage().hadPartedFrom(before, joint)) {
+        throw otherHistory(base, epoch.timeMillis());
+      }
       if (last != null) {
         files.addAll(last.filesWithin(base.version(), epoch.after()));
       }

@@ -16,7 +16,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,7 +28,10 @@ import keystone.model.io.FormatException;
 import keystone.runtime.Fiber;
 import keystone.store.history.HistoryLayout.Entry;
 import keystone.store.manifest.BucketLayout;
+import keystone.wire.history.Dating;
 import keystone.wire.history.Epoch;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.Lineage;
 
 /** The history that a bucket holds, read with no cluster's help. Call it on a fiber. */
 public final class StoredHistory {
@@ -197,12 +199,23 @@ public final class StoredHistory {
    * epoch on the way there, or if a later point may be that of the time.
    */
   public Optional<RestorePoint> at(long cluster, Instant time) {
-    return new Timeline(points(cluster)).lastUntil(time).map(this::reach);
+    return timeline(cluster, time).lastUntil(time).map(this::reach);
   }
 
   /** Throws unless the bucket shows that what {@link #at} gave is the state at that time (A16). */
   public void requireStateAt(Instant time, RestorePoint point) {
-    new Timeline(points(point.layout().clusterId())).requireStateAt(time, point);
+    timeline(point.layout().clusterId(), time).requireStateAt(time, point);
+  }
+
+  private Timeline timeline(long cluster, Instant time) {
+    return new Timeline(points(cluster)).surviving(time, this::lineageOf);
+  }
+
+  private Lineage lineageOf(Entry point) {
+    return (point.isEpoch()
+            ? ifReadable(point.object(), Epoch::decode).map(Epoch::lineage)
+            : ifReadable(point.object(), Description::decode).map(Description::lineage))
+        .orElse(Lineage.UNKNOWN);
   }
 
   /**
@@ -212,11 +225,9 @@ public final class StoredHistory {
    * <p>A copy of the cluster may have gone on in an earlier owner epoch. So one of those counts
    * only as far as the logged frontier, and the start of the next.
    *
-   * @param isTakenBack tells of an epoch's end whether a rebuild has gone on without it (Q10)
-   * @param wasOwn tells of an earlier owner epoch whether the cluster has run in it
+   * @param now the directory's reply
    */
-  public Optional<RestorePoint> latestOwn(
-      HistoryLayout today, long frontier, LongPredicate isTakenBack, IntPredicate wasOwn) {
+  public Optional<RestorePoint> latestOwn(HistoryLayout today, HistoryReply now) {
     List<Entry> bases = checkpointsOf(today.clusterId());
     if (bases.isEmpty()) {
       return Optional.empty();
@@ -224,15 +235,18 @@ public final class StoredHistory {
     List<Entry> own = new ArrayList<>();
     HistoryLayout layout = today;
     long limit = Long.MAX_VALUE;
-    long shared = frontier;
+    long shared = now.state().archive().frontier();
     for (Entry epoch : epochsOf(today.clusterId()).reversed()) {
-      if (!epoch.layout().equals(layout) && wasOwn.test(epoch.layout().ownerEpoch())) {
+      if (!epoch.layout().equals(layout)
+          && now.state().listed().stream()
+              .anyMatch(each -> each.ownerEpoch() == epoch.layout().ownerEpoch())) {
         layout = epoch.layout();
         limit = shared;
       }
       if (epoch.layout().equals(layout)
           && epoch.through() <= limit
-          && !isTakenBack.test(epoch.through())) {
+          && !now.state().isTakenBack(epoch.through())
+          && mayBeOwn(epoch, now)) {
         own.add(epoch);
         shared = Math.min(shared, epoch.after());
       }
@@ -240,6 +254,14 @@ public final class StoredHistory {
     Entry base = bases.getLast();
     return Optional.of(
         follow(base, describe(base), own, own.isEmpty() ? 0 : own.getFirst().through()));
+  }
+
+  /** A header that is not logged may be from before the cluster was put back (K20). */
+  private boolean mayBeOwn(Entry epoch, HistoryReply now) {
+    long frontier = now.state().archive().frontier();
+    return epoch.through() < frontier
+        || (epoch.after() <= frontier
+            && !now.lineage().hadPartedFrom(lineageOf(epoch), epoch.through()));
   }
 
   /** What was wrong with the descriptions that {@link #at} did without. */
@@ -297,40 +319,56 @@ public final class StoredHistory {
     return checkpoint.layout().equals(end.layout()) && checkpoint.through() <= end.through();
   }
 
-  /** An epoch's end can be reached from an earlier checkpoint than one that is damaged. */
+  /** An earlier checkpoint may lead where one does not that is damaged, or of another history. */
   private RestorePoint reach(Entry end) {
     List<Entry> bases =
         checkpointsOf(end.layout().clusterId()).stream()
-            .filter(base -> leadsTo(base, end))
+            .filter(base -> end.isEpoch() ? leadsTo(base, end) : base.equals(end))
             .toList();
     for (int at = bases.size() - 1; ; at--) {
-      Description description;
       try {
-        description = describe(bases.get(at));
+        return reach(bases.get(at), end);
       } catch (FormatException e) {
-        if (at == 0 || !end.isEpoch()) {
+        if (at == 0) {
           throw e;
         }
         passedOver.add(String.valueOf(e.getMessage()));
-        continue;
       }
-      return reach(bases.get(at), description, end);
     }
   }
 
   private RestorePoint reach(Entry base, Entry end) {
-    return reach(base, describe(base), end);
+    Description description = describe(base);
+    if (isMixedByEarlierRelease(description, end)) {
+      throw RestorePoint.otherHistory(description, end.timeMillis());
+    }
+    List<Entry> earlier =
+        epochsOf(base.layout().clusterId()).stream()
+            .filter(epoch ->
+                epoch.equals(end) || (leadsTo(epoch, end) && epoch.through() < end.through()))
+            .toList();
+    return follow(base, description, earlier.reversed(), end.through());
   }
 
-  private RestorePoint reach(Entry base, Description description, Entry end) {
-    List<Entry> earlier =
-        epochsOf(base.layout().clusterId()).stream().filter(epoch -> leadsTo(epoch, end)).toList();
-    return follow(base, description, earlier.reversed(), end.through());
+  /**
+   * A follower of release 0.4.0 went on to copy the checkpoints of a cluster that had been put
+   * back. Those have no lineage, but are dated after the epochs that seem to follow them.
+   */
+  private boolean isMixedByEarlierRelease(Description base, Entry end) {
+    return base.lineage().equals(Lineage.UNKNOWN)
+        && base.timeMillis() > end.timeMillis() + Dating.ROUGHNESS_MILLIS
+        && !hasRunHere(end.layout().clusterId());
   }
 
   private RestorePoint follow(
       Entry base, Description description, List<Entry> latestFirst, long through) {
-    List<Entry> chain = HistoryLayout.chain(latestFirst, base.through(), through);
+    List<Entry> chain =
+        HistoryLayout.chain(
+            latestFirst,
+            base.through(),
+            through,
+            later ->
+                Epoch.decode(Fiber.await(fetch(later.object())), later.object().name()).previous());
     if ((chain.isEmpty() ? through : chain.getLast().after()) > base.through()) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,

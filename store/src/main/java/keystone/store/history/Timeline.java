@@ -1,13 +1,20 @@
 package keystone.store.history;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.store.history.HistoryLayout.Entry;
 import keystone.wire.history.Dating;
+import keystone.wire.history.Lineage;
 
 /**
  * What the names in a bucket prove of one cluster's state at a time (A14, A16).
@@ -15,6 +22,37 @@ import keystone.wire.history.Dating;
  * @param points its checkpoints, and the ends of the epochs that follow one, in order
  */
 record Timeline(List<Entry> points) {
+  /**
+   * Leaves out the points that the cluster had given up by a time (K20). It has then dated a later
+   * point at a version that is no later, and in another history.
+   *
+   * @param lineages reads a point's
+   */
+  Timeline surviving(Instant time, Function<Entry, Lineage> lineages) {
+    Set<Entry> givenUp = new HashSet<>();
+    Map<Entry, Lineage> read = new HashMap<>();
+    List<Entry> byVersion = new ArrayList<>(points);
+    byVersion.sort(StoredHistory.IN_ORDER.thenComparingLong(point -> -point.timeMillis()));
+    Entry newest = null;
+    for (Entry point : byVersion) {
+      if (point.time().isAfter(time)) {
+        continue;
+      }
+      if (newest == null
+          || !newest.layout().equals(point.layout())
+          || newest.timeMillis() <= point.timeMillis()) {
+        newest = point;
+      } else {
+        Lineage later = read.computeIfAbsent(newest, lineages);
+        if (!later.equals(Lineage.UNKNOWN)
+            && later.hadPartedFrom(read.computeIfAbsent(point, lineages), newest.through())) {
+          givenUp.add(point);
+        }
+      }
+    }
+    return new Timeline(points.stream().filter(point -> !givenUp.contains(point)).toList());
+  }
+
   /** The last point at or before a time. It throws if a later one may be that of the time. */
   Optional<Entry> lastUntil(Instant time) {
     Optional<Entry> last =

@@ -18,6 +18,7 @@ import keystone.model.io.Level;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.Epoch;
 import keystone.wire.history.EpochLinks;
+import keystone.wire.history.Lineage;
 import org.junit.jupiter.api.Test;
 
 /** Finding a point takes the memory of a few catalogs, however many of its epochs have one. */
@@ -61,7 +62,7 @@ final class LongReplayTest {
     blobs
         .put(
             layout.description(1, 0, 7),
-            Description.encode(level, base, 1, catalog, List.of()),
+            Description.encode(level, base, 1, catalog, List.of(), Lineage.UNKNOWN),
             Priority.DURABILITY)
         .join();
     for (long after = 1; after <= EPOCHS; after++) {
@@ -76,7 +77,8 @@ final class LongReplayTest {
               new CatalogUpdate.Whole(catalog),
               List.of(),
               EpochLinks.NONE,
-              CutoffLog.EMPTY);
+              CutoffLog.EMPTY,
+              Lineage.UNKNOWN);
       ByteBuffer header = epoch.encode();
       blobs.put(layout.epoch(epoch, 0, header.remaining(), 7), header, Priority.DURABILITY).join();
     }

@@ -7,7 +7,7 @@ import keystone.model.io.ByteWriter;
 /**
  * A copy of the history in another bucket, as the directory has timed it (K19).
  *
- * @param restorable whether it has its first checkpoint
+ * @param restorable whether it has a checkpoint, and is of the cluster's history
  * @param lagMillis the age of the oldest write that it lacks, or 0
  * @param unprunedMillis for how long it has held history that the cluster has given up, or 0
  * @param trouble what its follower last complained of, or nothing
@@ -22,7 +22,9 @@ public record FollowerStatus(
             : String.format(Locale.ROOT, "lacks the writes of the last %.1f s", lagMillis / 1e3);
     long unprunedMinutes = unprunedMillis / 60_000;
     return "The copy in %s %s."
-            .formatted(bucket, restorable ? lag : "cannot be restored before it has a checkpoint")
+            .formatted(
+                bucket,
+                restorable ? lag : "holds nothing of this cluster's history that can be restored")
         + (restorable && unprunedMinutes > 0
             ? " It has been due for pruning for " + unprunedMinutes + " min."
             : "")

@@ -12,6 +12,10 @@ import keystone.model.io.ByteWriter;
 public record Mark(long office, long version) {
   public static final Mark NONE = new Mark(0, 0);
 
+  public boolean isKnown() {
+    return office != 0;
+  }
+
   public Mark orLater(Mark other) {
     return other.version > version ? other : this;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import keystone.model.catalog.CatalogUpdate;
 import keystone.model.catalog.CutoffLog;
 import keystone.model.io.ByteReader;
+import keystone.wire.directory.Mark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param links empty unless the change feed was on before it
  * @param cutoffs from its beginning on, if the change feed is on. Release 0.3.0 neither wrote nor
  *     reads them
+ * @param lineage reaches back to its beginning
  */
 public record Epoch(
     int level,
@@ -32,7 +34,8 @@ public record Epoch(
     @Nullable CatalogUpdate catalog,
     List<ChangeFileRef> files,
     EpochLinks links,
-    CutoffLog cutoffs) {
+    CutoffLog cutoffs,
+    Lineage lineage) {
   private static final int FORMAT = 2;
 
   public static Epoch decode(byte[] object, String name) {
@@ -48,7 +51,13 @@ public record Epoch(
         in.readList(ChangeFileRef::read),
         // Format 1 ends here.
         in.remaining() == 0 ? EpochLinks.NONE : EpochLinks.read(in),
-        in.remaining() == 0 ? CutoffLog.EMPTY : CutoffLog.read(in));
+        in.remaining() == 0 ? CutoffLog.EMPTY : CutoffLog.read(in),
+        Lineage.read(in));
+  }
+
+  /** That of its end. None below format level 4. */
+  public Mark mark() {
+    return lineage.markAt(through);
   }
 
   /** The files that hold its commits between two versions, each limited to those. */
@@ -75,6 +84,7 @@ public record Epoch(
           out.writeList(files, ChangeFileRef::write);
           links.write(out);
           cutoffs.write(out);
+          lineage.write(out);
         });
   }
 }

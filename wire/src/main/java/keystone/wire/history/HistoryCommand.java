@@ -6,6 +6,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.model.io.Level;
+import keystone.wire.directory.Mark;
 import keystone.wire.settings.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -186,12 +187,19 @@ public sealed interface HistoryCommand {
     }
   }
 
-  /** Records how far a copy of the history is (K19). It needs the third format level. */
-  record Follow(FollowerReport report) implements HistoryCommand {
+  /**
+   * Records how far a copy of the history is (K19). It needs the third format level.
+   *
+   * @param seen is past all that the report speaks of. Not below format level 4
+   */
+  record Follow(FollowerReport report, Mark seen) implements HistoryCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(30);
       report.write(out);
+      if (out.has(Level.FOURTH)) {
+        seen.write(out);
+      }
     }
   }
 
@@ -227,7 +235,8 @@ public sealed interface HistoryCommand {
               in.has(Level.SECOND) ? in.readVarLong() : 0);
       case 13 -> new InheritMore(in.readList(ByteReader::readLong));
       case 20 -> new Settle(in.readOptional(ClusterSettings::read), ClusterSettings.read(in));
-      case 30 -> new Follow(FollowerReport.read(in));
+      case 30 ->
+          new Follow(FollowerReport.read(in), in.has(Level.FOURTH) ? Mark.read(in) : Mark.NONE);
       case 31 -> new Unfollow(in.readString());
       default -> throw new FormatException("unknown history command: " + kind);
     };

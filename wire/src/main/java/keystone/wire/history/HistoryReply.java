@@ -10,6 +10,7 @@ import keystone.model.io.Level;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.Decisions;
+import keystone.wire.directory.Mark;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param lost the partitions whose nodes have all come back without them (Q1)
  * @param cutoffs those that the archive lacks (D8)
  * @param followers the copies of the history (K19). Not below format level 3
+ * @param lineage reaches back to the frontier, and to each checkpoint that is being taken
  */
 public record HistoryReply(
     long id,
@@ -38,12 +40,18 @@ public record HistoryReply(
     Decisions decisions,
     List<Integer> lost,
     CutoffLog cutoffs,
-    List<FollowerReport> followers)
+    List<FollowerReport> followers,
+    Lineage lineage)
     implements Message {
   public static final int TAG = 51;
 
   public long timeMillis() {
     return dating.millis();
+  }
+
+  /** None below format level 4. */
+  public Mark mark() {
+    return lineage.markAt(version);
   }
 
   /** Whether there is an archive, and it may lack a change from this version or before. */
@@ -74,7 +82,8 @@ public record HistoryReply(
         Decisions.read(in),
         in.readList(ByteReader::readVarInt),
         in.has(Level.SECOND) ? CutoffLog.read(in) : CutoffLog.EMPTY,
-        in.has(Level.THIRD) ? in.readList(FollowerReport::read) : List.of());
+        in.has(Level.THIRD) ? in.readList(FollowerReport::read) : List.of(),
+        Lineage.read(in));
   }
 
   @Override
@@ -99,5 +108,6 @@ public record HistoryReply(
     if (out.has(Level.THIRD)) {
       out.writeList(followers, FollowerReport::write);
     }
+    lineage.write(out);
   }
 }
