@@ -11,7 +11,7 @@ import org.neo4j.driver.exceptions.ClientException;
 void main(String[] args) {
   try (Driver driver = GraphDatabase.driver(args[0]);
       Session session = driver.session()) {
-    session.run("CREATE CONSTRAINT IF NOT EXISTS FOR (a:Account) REQUIRE a.id IS UNIQUE").consume();
+    session.run("CREATE CONSTRAINT IF NOT EXISTS FOR (a:Account) REQUIRE a.id IS KEY").consume();
     pay(session, "payment-1", "gus", "hal");
     pay(session, "payment-2", "hal", "ivy");
     pay(session, "payment-3", "ivy", "gus");

@@ -21,7 +21,7 @@ async function pay(driver, paymentId, payer, payee) {
 }
 
 async function main(driver) {
-  await driver.executeQuery("CREATE CONSTRAINT IF NOT EXISTS FOR (a:Account) REQUIRE a.id IS UNIQUE");
+  await driver.executeQuery("CREATE CONSTRAINT IF NOT EXISTS FOR (a:Account) REQUIRE a.id IS KEY");
   await pay(driver, "payment-1", "gus", "hal");
   await pay(driver, "payment-2", "hal", "ivy");
   await pay(driver, "payment-3", "ivy", "gus");

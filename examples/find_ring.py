@@ -28,7 +28,7 @@ def pay(driver, payment_id, payer, payee):
 
 
 with GraphDatabase.driver(sys.argv[1]) as driver:
-    driver.execute_query("CREATE CONSTRAINT IF NOT EXISTS FOR (a:Account) REQUIRE a.id IS UNIQUE")
+    driver.execute_query("CREATE CONSTRAINT IF NOT EXISTS FOR (a:Account) REQUIRE a.id IS KEY")
     pay(driver, "payment-1", "gus", "hal")
     pay(driver, "payment-2", "hal", "ivy")
     pay(driver, "payment-3", "ivy", "gus")

@@ -18,6 +18,10 @@ public final class Audit {
     line("change", actor).log("{}", oneLine(actor + " " + action));
   }
 
+  public static void recordInDoubt(Identity actor, String action) {
+    record(actor, action + ", with an unknown outcome");
+  }
+
   static LoggingEventBuilder line(String event, Identity actor) {
     LoggingEventBuilder line =
         LOG.atInfo()
@@ -38,7 +42,7 @@ public final class Audit {
       return result;
     } catch (KeystoneException e) {
       if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
-        actions.forEach(action -> record(actor, action + ", with an unknown outcome"));
+        actions.forEach(action -> recordInDoubt(actor, action));
       }
       throw e;
     }

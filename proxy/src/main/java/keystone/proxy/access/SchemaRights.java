@@ -54,31 +54,40 @@ public record SchemaRights(Clearance clearance, Graph graph) {
         }
         catalog.keys().stream()
             .filter(key -> key.name().equals(drop.name()))
-            .map(Catalog.Key::label)
-            .forEach(label ->
-                requireOwn(
-                    Action.DROP_CONSTRAINT,
-                    false,
-                    List.of(catalog.labels().name(label)),
-                    List.of()));
+            .forEach(key -> requireDrop(key, catalog, clearance));
       }
     }
   }
 
+  /** Releasing a key takes this too, whatever statement does it. */
+  public static void requireDrop(Catalog.Key key, Catalog catalog, Clearance clearance) {
+    if (!administersAll(Action.DROP_CONSTRAINT, clearance)) {
+      requireOwn(Element.vertex(catalog.labels().name(key.label())), clearance);
+    }
+  }
+
+  /** Throws unless the user has the privilege at all. */
+  private static boolean administersAll(Action action, Clearance clearance) {
+    clearance.require(action, "change the schema");
+    return clearance.uses(Action.ALL_DBMS_PRIVILEGES, "change the schema");
+  }
+
+  private static void requireOwn(Element element, Clearance clearance) {
+    clearance.require(
+        "change the schema of "
+            + element
+            + ", which takes the rights to create them and to read them whole",
+        rights -> rights.allowsAll(List.of(Action.CREATE, Action.TRAVERSE, Action.READ), element));
+  }
+
   private void requireOwn(
       Action action, boolean onEdges, List<String> names, List<String> properties) {
-    clearance.require(action, "change the schema");
-    if (clearance.uses(Action.ALL_DBMS_PRIVILEGES, "change the schema")) {
+    if (administersAll(action, clearance)) {
       return;
     }
     for (String name : names) {
       Element element = onEdges ? Element.edge(name) : Element.vertex(name);
-      clearance.require(
-          "change the schema of "
-              + element
-              + ", which takes the rights to create them and to read them whole",
-          rights ->
-              rights.allowsAll(List.of(Action.CREATE, Action.TRAVERSE, Action.READ), element));
+      requireOwn(element, clearance);
       if (action == Action.CREATE_CONSTRAINT && !seesAll(onEdges, name, properties)) {
         throw Rights.forbidden(
             "constrain " + element + ", since some of them can be hidden from it");

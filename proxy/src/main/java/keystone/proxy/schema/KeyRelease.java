@@ -7,6 +7,10 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
+import keystone.proxy.access.Audit;
+import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Identity;
+import keystone.proxy.access.SchemaRights;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.ClusterImage;
@@ -20,9 +24,10 @@ import org.slf4j.LoggerFactory;
  * begun, that goes on whatever becomes of the statement.
  *
  * @param statement its end stops the wait
- * @param user who ran it, for the log
+ * @param user who ran it, with these rights
  */
-public record KeyRelease(Administration administration, Lifeline statement, String user) {
+public record KeyRelease(
+    Administration administration, Lifeline statement, Identity user, Clearance rights) {
   private static final Logger LOG = LoggerFactory.getLogger(KeyRelease.class);
   private static final long PAUSE_NANOS = UniqueBuilds.PAUSE_NANOS / 10;
 
@@ -68,7 +73,7 @@ public record KeyRelease(Administration administration, Lifeline statement, Stri
     Catalog catalog = administration.latestCatalog();
     for (; catalog.keys().contains(key); catalog = administration.latestCatalog()) {
       statement.check();
-      int started = catalog.successorOfKey(key.label()) == null ? begin(key) : 0;
+      int started = catalog.successorOfKey(key.label()) == null ? begin(refusal) : 0;
       String told =
           "The constraint `%s` stops being the key of `%s` for good, so lookups by `%s` are slower, and ranges need an index."
               .formatted(
@@ -86,9 +91,37 @@ public record KeyRelease(Administration administration, Lifeline statement, Stri
   }
 
   /** Returns the id of the constraint to build, or 0 if another has begun it. */
-  private int begin(Catalog.Key key) {
-    CommandResult result = administration.call(new UniqueCommand.ReleaseKey(key));
+  private int begin(KeyInTheWay refusal) {
+    requireRight(refusal);
+    String action = "released the key " + refusal.key().name();
+    CommandResult result;
+    try {
+      result = administration.call(new UniqueCommand.ReleaseKey(refusal.key()));
+    } catch (KeystoneException silence) {
+      Audit.recordInDoubt(user, action);
+      throw silence;
+    }
+    if (result.error() == ErrorCode.OUTCOME_UNKNOWN) {
+      Audit.recordInDoubt(user, action);
+    } else if (result.value() != 0) {
+      Audit.record(user, action);
+    }
     return Math.toIntExact(result.orThrow().value());
+  }
+
+  /** For any other user the key holds, so that its write breaks a constraint. */
+  private void requireRight(KeyInTheWay refusal) {
+    // The loss of a right that the statement has used is told as such.
+    rights.requireKept();
+    try {
+      SchemaRights.requireDrop(refusal.key(), administration.latestCatalog(), rights);
+    } catch (KeystoneException forbidden) {
+      throw new KeystoneException(
+          refusal.code(),
+          "%s. Only a user who may drop the constraint `%s` can release the key"
+              .formatted(refusal.getMessage(), refusal.key().name()),
+          forbidden);
+    }
   }
 
   /** What it leaves undone is done by every proxy's background job, which also reports failures. */

@@ -137,7 +137,7 @@ final class Tries {
     attempts.stake().giveWay();
     meter.excuseStep();
     try (Administration administration = client.services().administer()) {
-      new KeyRelease(administration, lifeline, client.identity().user())
+      new KeyRelease(administration, lifeline, client.identity(), client.clearance())
           .complete(refusal, attempts.releases::note);
     }
     if (!history.isReplayable()) {

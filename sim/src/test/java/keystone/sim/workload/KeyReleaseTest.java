@@ -166,8 +166,42 @@ class KeyReleaseTest {
         .isEqualTo("[mails, false][refs, true]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT INDEX MANAGEMENT ON DATABASE *",
+        "GRANT DROP CONSTRAINT ON DATABASE *; DENY READ {n} ON GRAPH * NODES P"
+      })
+  void aWriterWhoMayNotDropTheConstraintIsRefused(String rights) {
+    load("UNIQUE");
+    SecuredCluster db = new SecuredCluster(cluster);
+    db.user("clerk", ("GRANT MATCH {*} ON GRAPH *; GRANT WRITE ON GRAPH *; " + rights).split("; "));
+    for (String write :
+        List.of(
+            "CREATE (:P {mail: null})",
+            "MERGE (:P {mail: 1.5})",
+            "MATCH (p:P {mail: 'm1'}) SET p.mail = 'x'",
+            "MATCH (p:P {mail: 'm1'}) REMOVE p:P",
+            "UNWIND [1] AS i CALL (i) { CREATE (:P) } IN TRANSACTIONS")) {
+      assertThat(db.as("clerk", write)).as(write).startsWith("CONSTRAINT_VIOLATED");
+    }
+    assertThat(cluster.catalog().uniques()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE (:P)", RELEASE})
+  void oneWhoMayDropItReleasesItWithAnAuditLine(String statement) {
+    load("UNIQUE");
+    SecuredCluster db = new SecuredCluster(cluster);
+    db.user("owner", "GRANT ALL ON GRAPH *", "GRANT DROP CONSTRAINT ON DATABASE *");
+    assertThat(AuditLog.during(() -> db.as("owner", statement)))
+        .contains("event=change", "user=owner")
+        .containsOnlyOnce("released the key mails");
+    assertThat(cluster.catalog().keys()).isEmpty();
+  }
+
   @Test
-  void aWriterNeedsNoRightToTheSchemaAndStillLearnsNoHiddenKey() {
+  void aWriterStillLearnsNoHiddenKey() {
     load("UNIQUE");
     SecuredCluster db = new SecuredCluster(cluster);
     db.user(
@@ -180,6 +214,7 @@ class KeyReleaseTest {
         "MATCH (p:P) WHERE p.n < 20 RETURN elementId(p), id(p), properties(p) ORDER BY p.n";
     String before = cluster.run(0, clerk, seen);
     assertThat(db.as("clerk", RELEASE)).startsWith("FORBIDDEN");
+    db.root(RELEASE);
     cluster.run(0, clerk, "CREATE (:P {n: 20})");
     assertThat(cluster.catalog().keys()).isEmpty();
     assertThat(cluster.run(0, clerk, seen)).isEqualTo(before).doesNotContain("mail");
