@@ -24,11 +24,23 @@ all at once. Values were looked up batch by batch, each at a new version.
 | Spill such edges with their values, and look those up behind the fence | Chosen |
 
 **Found on the way.** The advice to name the ends' columns dropped `@property` from the flag, so following it went by the key. Ends were read as text if their
-label's integer keys came from rows with a `:LABEL` column, and then none was found.
+label's integer keys came from rows with a `:LABEL` column, and then none was found. A flag's label overrode the property in `:START_ID(A@number)`.
+
+**A gap in the first fix.** Once a key could come from its own column, such rows had two ids, and a flag's label chose the key even for ends headed `:START_ID`. Those
+now go by their id space, and plain columns stop the import.
 
 **A wrong guess.** Comparing all declared id columns of a label refused a graph that has both the keys 7 and `'7'`, which is allowed.
 
-**Cost.** Edges that go by values are spilled once more, and writers wait during the lookups. A label with no key and several unique properties needs `Label@property`
+**Cost.** Edges that go by values are spilled once more, and writers wait during the lookups. The fence keeps answers true, so they are cached. These are single runs
+on four shared cores, with 3 million edges among 500,000 vertices:
+
+| Import | 0.4.0 | Now |
+|---|---|---|
+| By keys | 5.0 to 6.5 s | 5.4 to 5.6 s |
+| By a constraint, with the vertices | 16.9 s | 10.7 s |
+| By a constraint, to stored vertices | 19.1 s, about 2.5 s of it fenced | 9.4 s, about 4 s of it fenced. Without the cache, 23.4 s and over 8 s |
+
+A label with no key and several unique properties needs `Label@property`
 in an import of edges alone. Whether a heading names a stored property that is not unique is judged by a sample of 16 vertices a partition.
 
 **Tests.** `EndPropertiesTest`, in which a lookup before the fence fails. `ImportStoriesTest` runs generated stories with a key that is released at a random step,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import keystone.bulk.cell.ScalarType;
@@ -70,6 +71,15 @@ class EndPropertiesTest extends ImportFixture {
 
     assertThat(load().edges()).isEqualTo(3);
     assertThat(notes).contains("UNDER finds its starts by Staff@id, and its ends by Staff@id");
+  }
+
+  @Test
+  void aFlagsLabelDoesNotHideAHeadingsProperty() throws IOException {
+    cluster.declareUnique("A", "number");
+    nodes("A=" + file("accounts.csv", ACCOUNTS));
+    edges("T:A:A=" + file("t.csv", ":START_ID(A@number),:END_ID(A@number)\n1,2\n"));
+    load();
+    assertThat(cluster.endsOfEdges("name")).containsExactly("'Bo'->'Ann'");
   }
 
   @Test
@@ -141,6 +151,20 @@ class EndPropertiesTest extends ImportFixture {
     assertThat(List.of(loaded.edges(), loaded.skippedEdges())).containsExactly(16_000L, 9_000L);
     assertThat(cluster.endsOfEdges("name")).filteredOn("'n2'->'n0'"::equals).hasSize(1_000);
     assertThat(cluster.graph()).contains("Client(id=1)-KNOWS->Client(id=2){n=11}");
+  }
+
+  @Test
+  void moreStoredEndsThanFitInMemoryAreFound() throws IOException {
+    cluster.declareUnique("P", "code");
+    nodes("P=" + file("people.csv", "id,code\n" + rows(row -> row + ",c" + row)));
+    load();
+    memoryBytes = 512 << 10;
+    edges(
+        "E:P@code:P@code=" + file("e.csv", "from,to\n" + rows(row -> "c" + row + ",c" + row / 2)));
+    load();
+
+    assertThat(cluster.endsOfEdges("code").stream().sorted().toList())
+        .isEqualTo(rows(row -> "'c%d'->'c%d'".formatted(row, row / 2)).lines().sorted().toList());
   }
 
   @Test
@@ -222,18 +246,24 @@ class EndPropertiesTest extends ImportFixture {
     nodes(file("c.csv", ":ID,id:long,name,:LABEL\n0,1,Ann,Customer\n1,0,Bo,Vip;Customer\n"));
     nodes("Account=" + file("a.csv", ":ID,iban\n2,SE1\n3,SE2\n"));
     edges(file("owns.csv", ":START_ID,:END_ID,:TYPE\n0,3,OWNS\n"));
-    edges("USES:Customer:Account=" + file("uses.csv", "from,to\n0,SE1\n"));
+    edges("USES:Customer@id:Account@iban=" + file("uses.csv", "from,to\n0,SE1\n"));
+    edges("HAS:Customer:Account=" + file("has.csv", ":START_ID,:END_ID\n0,2\n"));
     load();
 
     assertThat(cluster.graph())
         .contains(
             "Customer(id=1){name='Ann'}",
+            "Customer(id=1)-HAS->Account(iban='SE1')",
             "Customer(id=1)-OWNS->Account(iban='SE2')",
             "Customer(id=0)-USES->Account(iban='SE1')");
 
-    nodes("Customer=" + file("more.csv", ":ID,id:long\n0,2\n"));
-    edges("KNOWS:Customer:Customer=" + file("knows.csv", "from,to\n0,0\n"));
-    assertRefusal().contains("write Customer@id", ":START_ID");
+    for (String id : List.of(":ID", ":ID(Customer)")) {
+      for (String flag : List.of("Customer=", "")) {
+        nodes(flag + file("more.csv", id + ",id:long,:LABEL\n0,2,Customer\n"));
+        edges("KNOWS:Customer:Customer=" + file("knows.csv", "from,to\n0,0\n"));
+        assertRefusal().contains("write Customer@id", ":START_ID");
+      }
+    }
     nodes("Customer=" + file("keyless.csv", ":ID,id:long\n0,\n"));
     assertRefusal().contains("line 2, column id:long: the key is empty");
   }
@@ -247,6 +277,10 @@ class EndPropertiesTest extends ImportFixture {
     edges("E:A:A=" + file("e.csv", "from,to\n1,2\n"));
 
     assertThat(load().edges()).isEqualTo(1);
+  }
+
+  private static String rows(IntFunction<String> row) {
+    return IntStream.range(0, 5_000).mapToObj(row).collect(Collectors.joining("\n"));
   }
 
   private void declareKey(String label, String property) {

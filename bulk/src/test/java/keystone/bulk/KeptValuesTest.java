@@ -85,6 +85,13 @@ class KeptValuesTest extends ImportFixture {
   }
 
   @Test
+  void norBesideAnIdColumn() throws IOException {
+    assertRefusalOf("id:ID,rdfs:label\na,Ulm\n").contains("Add :string", "--annotations");
+    assertThat(graphOf("id:ID,rdfs:label:string\na,Ulm\n"))
+        .containsExactly("A(id='a'){rdfs:label='Ulm'}");
+  }
+
+  @Test
   void theFlagsLeaveNeo4jsOwnHeadersAlone() throws IOException {
     readWith(new Choices(false, null, false));
     assertThat(graphOf("id:ID,born:date\na,2024-01-05\n"))

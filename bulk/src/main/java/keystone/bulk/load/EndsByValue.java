@@ -4,13 +4,18 @@ import static keystone.bulk.load.RecordFormat.END;
 import static keystone.bulk.load.RecordFormat.START;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import keystone.bulk.ImportTarget;
+import keystone.bulk.mapping.IdTable;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.mapping.Lookup;
 import keystone.bulk.mapping.Lookups;
@@ -30,31 +35,41 @@ final class EndsByValue {
   /** How many edges share one read of the cluster. */
   private static final int EDGES_PER_READ = 8_192;
 
+  private static final long KNOWN_ENTRY_BYTES = 200;
+
   /** A cell's value, as the key of a vertex without a label. */
-  private record Cell(Unique constraint, VertexId value) {}
+  private record Cell(int constraintId, VertexId value) {}
 
   private final ImportTarget target;
   private final Lookups lookups;
   private final Buckets buckets;
   private final Problems dangling;
   private final Problems ambiguous;
-  private final List<Unique> populated;
+  private final Set<Integer> populatedIds;
+
+  /** Earlier answers of the cluster, as many as fit. The fence keeps them true. */
+  private final Map<Cell, Optional<VertexId>> known = new ConcurrentHashMap<>();
+
+  private final AtomicLong knownBytesLeft;
 
   EndsByValue(
       ImportTarget target,
       Lookups lookups,
       Buckets buckets,
       Problems dangling,
-      Problems ambiguous) {
+      Problems ambiguous,
+      long cacheBytes) {
+    this.knownBytesLeft = new AtomicLong(cacheBytes);
     this.target = target;
     this.lookups = lookups;
     this.buckets = buckets;
     this.dangling = dangling;
     this.ambiguous = ambiguous;
-    this.populated =
+    this.populatedIds =
         lookups.constraints().stream()
             .filter(constraint -> target.anyVertex(constraint.entryLabel()) != null)
-            .toList();
+            .map(Unique::id)
+            .collect(Collectors.toSet());
   }
 
   /**
@@ -76,7 +91,7 @@ final class EndsByValue {
       Records edges = buckets.inMemory(worker).outgoing().load(slice).sort();
       for (int first = 0; first < edges.count(); first += EDGES_PER_READ) {
         int end = Math.min(edges.count(), first + EDGES_PER_READ);
-        Map<Cell, VertexId> stored = storedOwners(edges, first, end);
+        Map<Cell, Optional<VertexId>> stored = storedOwners(edges, first, end);
         for (int edge = first; edge < end; edge++) {
           VertexId from = find(edges, edge, START, stored);
           VertexId to = from == null ? null : find(edges, edge, END, stored);
@@ -88,43 +103,51 @@ final class EndsByValue {
     }
   }
 
-  private Map<Cell, VertexId> storedOwners(Records edges, int first, int end) {
+  private Map<Cell, Optional<VertexId>> storedOwners(Records edges, int first, int end) {
     Map<Cell, VertexId> entries = new HashMap<>();
-    for (int edge = first; edge < end && !populated.isEmpty(); edge++) {
+    for (int edge = first; edge < end && !populatedIds.isEmpty(); edge++) {
       for (int side = START; side <= END; side++) {
         Layout.IdColumn column = columnOf(edges, edge, side);
-        if (lookups.of(column) instanceof Lookup.ByValue lookup
-            && populated.contains(lookup.constraint())) {
-          meaningsOf(edges.vertex(edge, side), column)
-              .filter(value -> lookup.table().find(value.keyValue()) == null)
-              .forEach(value ->
-                  entries.computeIfAbsent(
-                      new Cell(lookup.constraint(), value), EndsByValue::entryOf));
+        if (lookups.of(column) instanceof Lookup.ByValue(Unique constraint, IdTable table)
+            && populatedIds.contains(constraint.id())) {
+          for (VertexId value : meaningsOf(edges.vertex(edge, side), column)) {
+            Cell cell = new Cell(constraint.id(), value);
+            if (!known.containsKey(cell) && table.find(value.keyValue()) == null) {
+              entries.computeIfAbsent(cell, _ -> entryOf(constraint, value));
+            }
+          }
         }
       }
     }
-    if (!entries.isEmpty()) {
-      Map<VertexId, VertexId> owners = target.ownersOf(List.copyOf(entries.values()));
-      entries.values().retainAll(owners.keySet());
-      entries.replaceAll((_, entry) -> Objects.requireNonNull(owners.get(entry)));
-    }
-    return entries;
+    Map<VertexId, VertexId> owners =
+        entries.isEmpty() ? Map.of() : target.ownersOf(List.copyOf(entries.values()));
+    Map<Cell, Optional<VertexId>> rest = new HashMap<>();
+    entries.forEach((cell, entry) -> {
+      VertexId owner = owners.get(entry);
+      long bytes = KNOWN_ENTRY_BYTES + 2L * (lengthOf(cell.value) + lengthOf(owner));
+      (knownBytesLeft.addAndGet(-bytes) >= 0 ? known : rest).put(cell, Optional.ofNullable(owner));
+    });
+    return rest;
   }
 
-  private @Nullable VertexId find(Records edges, int edge, int side, Map<Cell, VertexId> stored) {
+  private static int lengthOf(@Nullable VertexId vertex) {
+    return vertex == null || vertex.text() == null ? 0 : vertex.text().length();
+  }
+
+  private @Nullable VertexId find(
+      Records edges, int edge, int side, Map<Cell, Optional<VertexId>> stored) {
     Layout.IdColumn column = columnOf(edges, edge, side);
     VertexId id = edges.vertex(edge, side);
     if (!(lookups.of(column) instanceof Lookup.ByValue lookup)) {
       return id;
     }
-    List<VertexId> found =
-        meaningsOf(id, column)
-            .flatMap(value -> {
-              VertexId own = lookup.table().find(value.keyValue());
-              return Stream.ofNullable(
-                  own != null ? own : stored.get(new Cell(lookup.constraint(), value)));
-            })
-            .toList();
+    List<VertexId> found = new ArrayList<>(2);
+    for (VertexId value : meaningsOf(id, column)) {
+      Cell cell = new Cell(lookup.constraint().id(), value);
+      Optional.ofNullable(lookup.table().find(value.keyValue()))
+          .or(() -> stored.getOrDefault(cell, known.getOrDefault(cell, Optional.empty())))
+          .ifPresent(found::add);
+    }
     if (found.size() == 1) {
       return found.getFirst();
     }
@@ -148,13 +171,12 @@ final class EndsByValue {
     return side == START ? file.from() : file.to();
   }
 
-  private static Stream<VertexId> meaningsOf(VertexId value, Layout.IdColumn column) {
+  private static List<VertexId> meaningsOf(VertexId value, Layout.IdColumn column) {
     VertexId twin = column.declared() ? null : Twins.twinOf(value);
-    return twin == null ? Stream.of(value) : Stream.of(value, twin);
+    return twin == null ? List.of(value) : List.of(value, twin);
   }
 
-  private static VertexId entryOf(Cell cell) {
-    return Objects.requireNonNull(
-        UniqueEntries.of(cell.constraint, List.of(cell.value.keyValue())));
+  private static VertexId entryOf(Unique constraint, VertexId value) {
+    return Objects.requireNonNull(UniqueEntries.of(constraint, List.of(value.keyValue())));
   }
 }

@@ -180,7 +180,9 @@ public final class Importer {
       return;
     }
     workers.onEach(buckets.byValue::seal);
-    EndsByValue ends = new EndsByValue(target, mapping.lookups(), buckets, dangling, ambiguous);
+    EndsByValue ends =
+        new EndsByValue(
+            target, mapping.lookups(), buckets, dangling, ambiguous, request.memoryBytes() / 4);
     workers
         .atMost(buckets.affordableWorkers())
         .forEach("Finding ends", buckets.count(), ends::resolve);

@@ -56,21 +56,42 @@ final class EndSpaces {
 
   /** The space that a column's ids are in, given the name that its flag or its heading has. */
   IdSpace find(Header header, Field field, String name) {
-    IdSpace declared = declaredSpace(name);
-    List<IdSpace> own = spacesOf(name);
-    if (declared == null && field.role() != Role.PROPERTY) {
-      IdSpace ofHeading = declaredSpace(field.space());
-      declared = ofHeading != null && own.contains(ofHeading) ? ofHeading : null;
+    boolean marked = field.role() != Role.PROPERTY;
+    if (marked && !field.space().equals(name) && Target.parse(field.space()).label.equals(name)) {
+      // The heading adds a property to the flag's label.
+      return find(header, field, field.space());
     }
-    if (declared != null && field.role() != Role.PROPERTY) {
+    IdSpace declared = declaredSpace(name);
+    if (declared != null && marked) {
       return declared;
     }
+    List<IdSpace> own = spacesOf(name);
+    IdSpace ofHeading = marked ? declaredSpace(field.space()) : null;
+    if (ofHeading != null && own.contains(ofHeading)) {
+      return ofHeading;
+    }
     Target target = Target.parse(name);
-    boolean isName = declared != null || !own.isEmpty() || labels.keyOf(name) != null;
-    if (!isName && target.property != null) {
+    if (declared == null
+        && own.isEmpty()
+        && labels.keyOf(name) == null
+        && target.property != null) {
       return spaceOf(labels.namingBy(target.label, target.property), header, name);
     }
     IdSpace space = declared != null ? declared : onlyReading(header, field, name, own);
+    Naming usual = declared != null ? labels.usualNaming(name) : space.sharedNaming();
+    List<IdSpace> others = usual == null ? List.of() : withOtherIdsFor(usual);
+    if (ofHeading != null && others.contains(ofHeading)) {
+      return ofHeading;
+    }
+    if (usual != null && !others.isEmpty()) {
+      Naming other = others.getFirst().sharedNaming();
+      throw doubt(
+          header,
+          field,
+          List.of(
+              usual,
+              other != null ? other : new Naming(Kind.LOCAL, name, others.getFirst().name())));
+    }
     if (checkedHeadings.add(List.of(space, field.name()))) {
       requireFittingHeading(header, field, name, space);
     }
@@ -93,6 +114,18 @@ final class EndSpaces {
 
   private List<IdSpace> spacesOf(String label) {
     return fileSpaces().filter(space -> space.isOnlyOf(label)).toList();
+  }
+
+  /** Those in which an {@code :ID} column gives other ids to rows that may have these too. */
+  private List<IdSpace> withOtherIdsFor(Naming naming) {
+    return files.stream()
+        .filter(file ->
+            file.idChoice() == Layout.IdChoice.HEADING
+                && (file.label().isEmpty() || file.label().equals(naming.label()))
+                && !naming.name().equals(file.idProperty())
+                && file.possibleKeys().contains(naming.name()))
+        .map(file -> Objects.requireNonNull(file.id()).space())
+        .toList();
   }
 
   /** The one that an {@code :ID} heading gives this name, or null. */

@@ -23,6 +23,9 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
 
   private static final Pattern PREFIXED = Pattern.compile("\\w+:\\w+");
 
+  /** Even beside such a column, these are RDF's names more often than roles. */
+  private static final Pattern PREFIXED_ROLE = Pattern.compile("\\w+:(label|type)");
+
   /** Takes the label or edge type that the file's flag names, or an empty string. */
   static Header of(InputFile file, String owner) {
     List<String> headings = file.header();
@@ -51,6 +54,13 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
       }
     }
     for (Field field : header.fields) {
+      if (!onlyNames
+          && !Boolean.TRUE.equals(file.options().choices().annotations())
+          && PREFIXED_ROLE.matcher(field.heading()).matches()) {
+        throw header.failure(
+            "cannot tell whether %s is a name, or ends in a role of neo4j-admin's. Add :string to it if it is a name, and otherwise pass --annotations"
+                .formatted(BadCell.quote(field.heading())));
+      }
       if (header.isAnnotated() && !onlyNames && field.hasUnknownAnnotation()) {
         throw header.failure(
             "the type in "
