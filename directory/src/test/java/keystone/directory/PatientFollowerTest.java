@@ -72,7 +72,7 @@ final class PatientFollowerTest {
       member(0).pause();
       // As if it had stood still itself. Each roll call sets its timeout again.
       for (int millis = 0; millis < 100; millis++) {
-        cluster.log((leader + 2) % 3).setElectionTimeout(1, 0);
+        cluster.log((leader + 2) % 3).setElectionTimeout(1, 0, 0);
         cluster.runMillis(1);
       }
       member(0).resume();

@@ -63,6 +63,9 @@ public final class Run {
   /** Two seeds in this many follow the change feed. */
   private static final int FEED_PERIOD = 5;
 
+  /** In five seeds of this many, members wait out their own timeouts, and hold pre-votes. */
+  private static final int PRE_VOTE_PERIOD = 13;
+
   /** Four seeds in this many have serializable transactions. */
   private static final int SERIALIZABLE_PERIOD = 11;
 
@@ -113,6 +116,9 @@ public final class Run {
                 .with(HistorySettings.tiny(SimCluster.timeForPurges(scenario)), swap),
             observer,
             this::proxyStarted);
+    if (Math.floorMod(seed, PRE_VOTE_PERIOD) < 5) {
+      cluster.consensus().keepTimeouts();
+    }
     observer.history().watch(cluster.bucket());
     rotas = Math.floorMod(seed, SERIALIZABLE_PERIOD) < 4 ? new Rotas() : null;
     feed =

@@ -1,8 +1,10 @@
 package keystone.directory.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import keystone.runtime.Loop;
 import keystone.wire.health.Thresholds;
@@ -13,6 +15,9 @@ import keystone.wire.health.Thresholds;
  * falling, as on a starved machine, or elections keep failing, as with slow disks, and halves again
  * in quiet times. It also starts long: a new process runs uncompiled, and after a power loss its
  * first work is its heaviest. While cores are short, Raft keeps a leader for the longest.
+ *
+ * <p>Whatever else holds, it outlasts several round trips to a quorum, however long those are
+ * (T16). A pre-vote that is answered too late raises no term, so nothing else would show the need.
  */
 public final class ElectionTimeout {
   public static final int SHORTEST_MILLIS = 150;
@@ -26,9 +31,12 @@ public final class ElectionTimeout {
   /** One may only have split the vote. */
   private static final int FAILED_ELECTIONS = 3;
 
+  /** A leader sends a heartbeat once the last is answered, so its news can be two trips old. */
+  private static final int ROUND_TRIPS = 4;
+
   /** As {@link ReplicatedLog#setElectionTimeout}. */
   public interface Setter {
-    void set(int millis, int extraVoteMillis);
+    void set(int millis, int extraVoteMillis, int roundTripMillis);
   }
 
   private final Loop loop;
@@ -40,6 +48,12 @@ public final class ElectionTimeout {
   private boolean led;
   private int extraVoteMillis;
   private boolean shortOfCores;
+
+  /** The shortest of these counts, since a stall lengthens one or two. */
+  private final long[] latestTripsNanos = new long[3];
+
+  /** The timeout that the links need, or 0 if the shortest will do. */
+  private int linkMillis;
 
   /** The term when there last was a leader, or the timeout was last doubled for want of one. */
   private long judgedTerm;
@@ -54,7 +68,7 @@ public final class ElectionTimeout {
   }
 
   public int millis() {
-    return millis;
+    return Math.max(millis, linkMillis);
   }
 
   /** Call it once, on the loop. A term rises only if a quorum is there to vote. */
@@ -69,6 +83,21 @@ public final class ElectionTimeout {
       tellRaft();
     }
     loop.schedule(WATCH_NANOS, this::watchElections);
+  }
+
+  /** Each change restarts Raft's timer, so it moves in powers of two, and falls reluctantly. */
+  void noteRoundTrip(long nanos) {
+    System.arraycopy(latestTripsNanos, 0, latestTripsNanos, 1, latestTripsNanos.length - 1);
+    latestTripsNanos[0] = nanos;
+    long tripMillis = NANOSECONDS.toMillis(Arrays.stream(latestTripsNanos).min().orElseThrow());
+    int needed = SHORTEST_MILLIS;
+    while (needed < ROUND_TRIPS * tripMillis && needed < Integer.MAX_VALUE / 4) {
+      needed *= 2;
+    }
+    if (needed > linkMillis || 2 * ROUND_TRIPS * tripMillis < linkMillis / 2) {
+      linkMillis = needed > SHORTEST_MILLIS ? needed : 0;
+      tellRaft();
+    }
   }
 
   public void setShortOfCores(boolean isShort) {
@@ -99,7 +128,10 @@ public final class ElectionTimeout {
   }
 
   private void tellRaft() {
-    apply.set(shortOfCores && led ? LONGEST_MILLIS : millis, extraVoteMillis);
+    apply.set(
+        Math.max(shortOfCores && led ? LONGEST_MILLIS : millis, linkMillis),
+        Math.max(extraVoteMillis, linkMillis / 2),
+        linkMillis / ROUND_TRIPS);
   }
 
   private void set(int newMillis) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import keystone.directory.admission.LogEnd;
@@ -39,6 +40,7 @@ public final class MemoryLogGroup {
   private final ObjLongConsumer<byte[]> beforeApply;
   private final Map<Integer, Member> members = new TreeMap<>();
   private IntToDoubleFunction lossShares = _ -> 0;
+  private IntToLongFunction delaysNanos = _ -> 0;
   private @Nullable Member leader;
   private boolean takesSnapshots = true;
   private boolean keepsTimeouts;
@@ -97,6 +99,14 @@ public final class MemoryLogGroup {
   /** Sets what the member at each position reports of its packets. The model itself loses none. */
   public void setLossShares(IntToDoubleFunction shares) {
     lossShares = shares;
+  }
+
+  /**
+   * Sets how late the messages of the member at each position are. The model's own take no longer,
+   * but with {@link #keepTimeouts} an answer that would come too late counts as none.
+   */
+  public void setDelays(IntToLongFunction nanos) {
+    delaysNanos = nanos;
   }
 
   /** Holds the leader's next entries back for this long, as when every disk stalls. */
@@ -246,7 +256,7 @@ public final class MemoryLogGroup {
     }
 
     @Override
-    public void setElectionTimeout(int millis, int extraVoteMillis) {
+    public void setElectionTimeout(int millis, int extraVoteMillis, int roundTripMillis) {
       timeoutNanos = MILLISECONDS.toNanos(millis);
     }
 
@@ -285,7 +295,14 @@ public final class MemoryLogGroup {
       return equals(leader)
           && leadingTerm() != 0
           && takesPart()
-          && size - absentMembers() > size / 2;
+          && members.values().stream().filter(other -> other.takesPart() && hears(other, 2)).count()
+              > size / 2;
+    }
+
+    /** Whether so many round trips to a member fit in this one's timeout. */
+    private boolean hears(Member other, int trips) {
+      long tripNanos = delaysNanos.applyAsLong(position) + delaysNanos.applyAsLong(other.position);
+      return !keepsTimeouts || equals(other) || trips * tripNanos < timeoutNanos;
     }
 
     /** This member and just enough of those that pass the test, or none if there are too few. */
@@ -352,7 +369,7 @@ public final class MemoryLogGroup {
       leaderSeenNanos = loop.nowNanos();
       int backers = 0;
       for (Member other : members.values()) {
-        if (!takesPart() || !other.takesPart()) {
+        if (!takesPart() || !other.takesPart() || !hears(other, 1)) {
           continue;
         }
         if (!other.isAheadOf(this) && (other.knownLeader == NOBODY || other.hasTimedOut())) {

@@ -44,7 +44,8 @@ public interface ReplicatedLog {
   LogEnd applied();
 
   /**
-   * The highest term seen, or 0 unless it has joined. It rises before the member votes or follows.
+   * The highest term stored, or 0 unless it has joined. It rises before any other member hears this
+   * one vote, stand or follow in it.
    */
   long term();
 
@@ -74,8 +75,10 @@ public interface ReplicatedLog {
   /**
    * Sets how long to wait for a silent leader, and up to how much longer than usual for votes. They
    * last until the member leaves the group.
+   *
+   * @param roundTripMillis what any answer may take besides, or 0 if the links are fast
    */
-  void setElectionTimeout(int millis, int extraVoteMillis);
+  void setElectionTimeout(int millis, int extraVoteMillis, int roundTripMillis);
 
   /** Skips the election timeout, unless this member has voted in an election that is under way. */
   void standForElection();

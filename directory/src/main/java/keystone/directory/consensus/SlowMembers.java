@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.runtime.Loop;
@@ -200,12 +201,27 @@ public final class SlowMembers implements RollCall.Listener {
                 other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
   }
 
+  /** That of the slowest of the promptest quorum of voters. Silence only decides who those are. */
+  private long quorumRoundTripNanos() {
+    return rollCall.others().stream()
+        .filter(other -> other.answer.term() != 0)
+        .filter(other -> other.answer.syncNanos() < ReplicatedLog.STALLED_SYNC_NANOS)
+        .map(other -> health.get(other.position))
+        .filter(other -> !other.isBroken())
+        .sorted(Comparator.comparingLong(PeerHealth::delayNanos))
+        .limit(rollCall.quorum() - 1)
+        .mapToLong(PeerHealth::roundTripNanos)
+        .max()
+        .orElse(0);
+  }
+
   /** The gaps vary widely, so that the rounds cannot keep step with a member's stalls. */
   private void round(long dueNanos) {
     long now = loop.nowNanos();
     shortage.note(now - dueNanos, now);
     ownWork.sample(loop.cpuNanos(), now);
     lapses.review(now);
+    timeout.noteRoundTrip(quorumRoundTripNanos());
     timeout.setShortOfCores(isToKeepLeader());
     ownLoss.note(log.lossShare(), log.leadingTerm(), now);
     long number = rollCall.ask();

@@ -128,8 +128,9 @@ public final class Succession implements RollCall.Listener {
    */
   public int ownTimeoutMillis() {
     long workMillis = NANOSECONDS.toMillis(slowMembers.ownWorkNanos());
-    return Math.clamp(
-        MARGINS_PER_TIMEOUT * workMillis, timeout.millis(), ElectionTimeout.LONGEST_MILLIS);
+    return Math.max(
+        timeout.millis(),
+        (int) Math.min(MARGINS_PER_TIMEOUT * workMillis, ElectionTimeout.LONGEST_MILLIS));
   }
 
   /** How often this member has stood against a late leader, or at the wish of one. */

@@ -1,5 +1,6 @@
 package keystone.directory.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests;
@@ -33,7 +34,8 @@ final class Feeding {
     }
   }
 
-  boolean isFed(long nowNanos) {
-    return caughtUp && nowNanos - owedSinceNanos < MAX_LAG_NANOS;
+  boolean isFed(long nowNanos, int roundTripMillis) {
+    return caughtUp
+        && nowNanos - owedSinceNanos < MAX_LAG_NANOS + MILLISECONDS.toNanos(2L * roundTripMillis);
   }
 }

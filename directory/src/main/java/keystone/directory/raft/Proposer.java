@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has JRaft take an entry, and make its requests to the followers, on the caller's thread. Its own
  * {@code apply} wakes one thread to batch entries, which come batched already, and that wakes
- * another for each follower. Neither step waits for a disk. See journal/commit-time.md.
+ * another for each follower. Neither step waits for a disk, and nor does whoever holds the lock
+ * that they take ({@link TermFile}). See journal/commit-time.md.
  *
  * <p>The first step is private to JRaft, so a release of that which renames it fails every start.
  * For the second, this is the group's pool of threads.

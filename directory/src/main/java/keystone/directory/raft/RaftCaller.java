@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -47,8 +48,18 @@ final class RaftCaller implements Receiver {
   private final AtomicLong lastNumber = new AtomicLong();
   private final Queue<Runnable> queued = new ConcurrentLinkedQueue<>();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private final Executor gate;
+  private int roundTripMillis;
 
-  RaftCaller(Loop loop, Network network, List<Address> members, int self, LongSupplier clusterId) {
+  /** The gate lets each request leave, in order, or loses it. */
+  RaftCaller(
+      Loop loop,
+      Network network,
+      List<Address> members,
+      int self,
+      LongSupplier clusterId,
+      Executor gate) {
+    this.gate = gate;
     this.clusterId = clusterId;
     this.loop = loop;
     this.links = members.stream().map(member -> network.connect(member, this)).toList();
@@ -65,13 +76,21 @@ final class RaftCaller implements Receiver {
     loop.schedule(KEEP_OPEN_NANOS, this::keepOpen);
   }
 
+  /** JRaft fixes a leader's timeouts when its term begins, and some for good (T16). */
+  void setRoundTripMillis(int millis) {
+    roundTripMillis = millis;
+  }
+
   List<Network.Link> linksToOthers() {
     return others;
   }
 
   /** How many other members this one has lately kept up to date. */
   int fedMembers() {
-    return (int) feedings.stream().filter(feeding -> feeding.isFed(loop.nowNanos())).count();
+    return (int)
+        feedings.stream()
+            .filter(feeding -> feeding.isFed(loop.nowNanos(), roundTripMillis))
+            .count();
   }
 
   /** Any thread may call. */
@@ -85,10 +104,10 @@ final class RaftCaller implements Receiver {
     queued.add(() -> {
       Loop.Timer timer =
           loop.schedule(
-              MILLISECONDS.toNanos(timeoutMillis),
+              MILLISECONDS.toNanos(timeoutMillis + 2L * roundTripMillis),
               () -> end(call.number(), null, new InvokeTimeoutException("no response")));
       pending.put(call.number(), new Pending(member, request, callback, timer));
-      links.get(member).send(call.from(clusterId.getAsLong()));
+      gate.execute(() -> links.get(member).send(call.from(clusterId.getAsLong())));
     });
     loop.execute(this::sendQueued);
   }

@@ -83,7 +83,8 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     self = RpcPlugin.peer(position);
     folder = new MemberFolder(path, peers, self, upgrade);
     found = folder.read();
-    caller = new RaftCaller(loop, network, members, position, this::clusterId);
+    caller =
+        new RaftCaller(loop, network, members, position, this::clusterId, this::onceTermIsStored);
   }
 
   /** Whether a tag is that of a message of JRaft's, for {@link #receive}. */
@@ -130,7 +131,7 @@ public final class RaftLog implements ReplicatedLog, Receiver {
 
   @Override
   public long term() {
-    return run == null ? 0 : run.term();
+    return run == null ? 0 : run.storedTerm();
   }
 
   @Override
@@ -160,9 +161,10 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   }
 
   @Override
-  public void setElectionTimeout(int millis, int extraVoteMillis) {
+  public void setElectionTimeout(int millis, int extraVoteMillis, int roundTripMillis) {
+    caller.setRoundTripMillis(roundTripMillis);
     if (run != null) {
-      run.setElectionTimeout(millis, extraVoteMillis);
+      run.setElectionTimeout(millis, extraVoteMillis, roundTripMillis);
     }
   }
 
@@ -186,6 +188,12 @@ public final class RaftLog implements ReplicatedLog, Receiver {
       RaftResponder.serve(loop, blocking, null, request, reply);
     } else {
       run.serve(request, reply);
+    }
+  }
+
+  private void onceTermIsStored(Runnable send) {
+    if (run != null) {
+      run.onceTermIsStored(send);
     }
   }
 

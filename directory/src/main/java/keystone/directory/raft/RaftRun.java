@@ -2,6 +2,8 @@ package keystone.directory.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.alipay.sofa.jraft.util.RepeatedTimer;
+import java.lang.reflect.Field;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.NodeManager;
@@ -33,6 +35,7 @@ import keystone.directory.admission.StoredLog;
 import keystone.directory.consensus.ElectionTimeout;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,11 +60,13 @@ final class RaftRun extends StateMachineAdapter {
   private final MemberFolder.Generation files;
   private final NodeImpl node;
   private final Proposer proposer;
+  private final TermGate gate;
   private final RaftOptions raftOptions = new RaftOptions();
   private final Feeding feeding = new Feeding();
   private final StallWatch stalls = new StallWatch();
   private volatile LogEnd snapshotEnd;
   private int electionMillis = ElectionTimeout.SHORTEST_MILLIS;
+  private int roundTripMillis;
   private LogEnd applied = LogEnd.NONE;
   private long leadingTerm;
   private long followedTerm;
@@ -82,6 +87,7 @@ final class RaftRun extends StateMachineAdapter {
     this.files = files;
     node = new NodeImpl(group, self);
     proposer = Proposer.of(group);
+    gate = new TermGate(loop, files.term());
     snapshotEnd = files.snapshotEnd();
   }
 
@@ -109,6 +115,8 @@ final class RaftRun extends StateMachineAdapter {
     if (!node.init(options)) {
       throw new IOException("Raft cannot start from " + files.snapshots().getParent());
     }
+    // A release of JRaft that has renamed it then fails every start.
+    var _ = voteTimer();
     started = true;
   }
 
@@ -117,7 +125,7 @@ final class RaftRun extends StateMachineAdapter {
   }
 
   boolean isFed() {
-    return leads() || (following && feeding.isFed(loop.nowNanos()));
+    return leads() || (following && feeding.isFed(loop.nowNanos(), roundTripMillis));
   }
 
   /** The last entry applied. */
@@ -130,9 +138,19 @@ final class RaftRun extends StateMachineAdapter {
     proposer.propose(node, entry, new Proposal(loop, done), leadingTerm);
   }
 
-  /** JRaft stores a new term before it votes, stands or follows in it. */
-  long term() {
+  /** The one that JRaft is in. */
+  private long term() {
     return files.term().getTerm();
+  }
+
+  /** The one that the other members may know it to be in. */
+  long storedTerm() {
+    return files.term().storedTerm();
+  }
+
+  /** Every message of JRaft's leaves through this. */
+  void onceTermIsStored(Runnable send) {
+    gate.execute(send);
   }
 
   /**
@@ -150,9 +168,7 @@ final class RaftRun extends StateMachineAdapter {
       watchForStall(whole);
       RpcRequests.AppendEntriesRequest append =
           withCommitsBatched(CoveredAppends.trim(whole, snapshotEnd));
-      RaftResponder.serve(
-          loop,
-          blocking,
+      serveGated(
           server,
           append,
           response -> {
@@ -163,9 +179,7 @@ final class RaftRun extends StateMachineAdapter {
             reply.accept(response);
           });
     } else {
-      RaftResponder.serve(
-          loop,
-          blocking,
+      serveGated(
           server,
           request,
           response -> {
@@ -178,6 +192,11 @@ final class RaftRun extends StateMachineAdapter {
             }
           });
     }
+  }
+
+  private void serveGated(@Nullable NodeImpl server, Message request, Consumer<Message> reply) {
+    RaftResponder.serve(
+        loop, blocking, server, request, response -> gate.execute(() -> reply.accept(response)));
   }
 
   /**
@@ -245,16 +264,31 @@ final class RaftRun extends StateMachineAdapter {
   void shutDown() throws InterruptedException {
     node.shutdown();
     node.join();
+    files.term().awaitStored();
   }
 
   /** The pace of heartbeats stays, so that members may disagree about the timeout. */
-  void setElectionTimeout(int millis, int extraVoteMillis) {
-    // JRaft fixes a candidate's wait when it starts, but for the random part.
+  void setElectionTimeout(int millis, int extraVoteMillis, int roundTripMillis) {
+    if (started && !stopped && roundTripMillis != this.roundTripMillis) {
+      this.roundTripMillis = roundTripMillis;
+      voteTimer().reset(ElectionTimeout.SHORTEST_MILLIS + 2 * roundTripMillis);
+    }
     raftOptions.setMaxElectionDelayMs(ELECTION_JITTER_MILLIS + extraVoteMillis);
     if (started && !stopped && millis != electionMillis) {
       electionMillis = millis;
       raftOptions.setElectionHeartbeatFactor(millis / HEARTBEAT_MILLIS);
       node.resetElectionTimeoutMs(millis);
+    }
+  }
+
+  /** JRaft offers no way to change how long a candidate waits, but for the random part. */
+  private RepeatedTimer voteTimer() {
+    try {
+      Field timer = NodeImpl.class.getDeclaredField("voteTimer");
+      timer.setAccessible(true);
+      return (RepeatedTimer) timer.get(node);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this release of JRaft times votes in another way", e);
     }
   }
 

@@ -5,6 +5,8 @@ import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Checked;
@@ -17,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * size of the group and the term. A vote is not stored, because a member never votes in the term
  * that it starts in. An election waits for this file, so it is overwritten in place, within one
  * sector, with one sync.
+ *
+ * <p>JRaft sets a term under its lock, which the member's loop takes too. So a thread of this file
+ * stores it, and the {@link TermGate} holds back JRaft's messages until then.
  */
 final class TermFile implements RaftMetaStorage {
   private static final Logger LOG = LoggerFactory.getLogger(TermFile.class);
@@ -25,6 +30,10 @@ final class TermFile implements RaftMetaStorage {
 
   private final Disk disk;
   private final int groupSize;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft-term").factory());
+  private volatile Runnable onStored = () -> {};
+  private volatile long storedTerm;
   private volatile long term;
   private volatile PeerId votedFor;
 
@@ -32,6 +41,7 @@ final class TermFile implements RaftMetaStorage {
     this.disk = disk;
     this.groupSize = groupSize;
     this.term = term;
+    this.storedTerm = term;
     this.votedFor = self;
   }
 
@@ -90,23 +100,48 @@ final class TermFile implements RaftMetaStorage {
     return setTermAndVotedFor(term, peer);
   }
 
-  /** JRaft carries on after some failures here, so one is also thrown at the process. */
   @Override
   public synchronized boolean setTermAndVotedFor(long newTerm, PeerId peer) {
     boolean changed = newTerm != term;
     term = newTerm;
     votedFor = peer;
+    if (changed && !writer.isShutdown()) {
+      writer.execute(this::store);
+    }
+    return true;
+  }
+
+  long storedTerm() {
+    return storedTerm;
+  }
+
+  /** The task runs on the storing thread, whenever the stored term has risen. */
+  void onStored(Runnable task) {
+    onStored = task;
+  }
+
+  /** Blocks until all that has been set is stored. Nothing is stored afterwards. */
+  void awaitStored() {
+    synchronized (this) {
+      writer.shutdown();
+    }
+    writer.close();
+  }
+
+  /** A failure ends the process. */
+  private void store() {
+    long latest = term;
     try {
-      if (changed) {
-        write(disk, groupSize, newTerm);
+      if (latest != storedTerm) {
+        write(disk, groupSize, latest);
+        storedTerm = latest;
+        onStored.run();
       }
-      return true;
     } catch (IOException e) {
       LOG.error("Cannot store the term", e);
       Thread.currentThread()
           .getUncaughtExceptionHandler()
           .uncaughtException(Thread.currentThread(), e);
-      return false;
     }
   }
 }

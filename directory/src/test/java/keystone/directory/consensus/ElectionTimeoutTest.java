@@ -16,7 +16,7 @@ final class ElectionTimeoutTest {
       new ElectionTimeout(
           simulation.newProcess("member"),
           () -> term,
-          (millis, extra) -> {
+          (millis, extra, _) -> {
             raftMillis = millis;
             extraVoteMillis = extra;
           });
@@ -61,7 +61,7 @@ final class ElectionTimeoutTest {
   @Test
   void anElectionJustAfterAStartDoesNotKeepTheTimeoutLong() {
     ElectionTimeout started =
-        new ElectionTimeout(simulation.newProcess("new member"), () -> 1, (_, _) -> {});
+        new ElectionTimeout(simulation.newProcess("new member"), () -> 1, (_, _, _) -> {});
     started.leaderFound();
     simulation.runFor(Duration.ofSeconds(8));
     started.leaderLost();
@@ -70,6 +70,26 @@ final class ElectionTimeoutTest {
 
     simulation.runFor(Duration.ofSeconds(3));
     assertThat(started.millis()).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+  }
+
+  @Test
+  void itOutlastsRoundTripsOfAnyLengthButOnlyWhileTheyAreSlow() {
+    noteRoundTrips(2, 5_000);
+    assertThat(raftMillis).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+
+    noteRoundTrips(1, 5_000);
+    assertThat(raftMillis).isBetween(20_000, 40_000);
+    assertThat(extraVoteMillis).isGreaterThanOrEqualTo(10_000);
+
+    noteRoundTrips(1, 1);
+    assertThat(raftMillis).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+    assertThat(extraVoteMillis).isZero();
+  }
+
+  private void noteRoundTrips(int count, long millis) {
+    for (int i = 0; i < count; i++) {
+      timeout.noteRoundTrip(Duration.ofMillis(millis).toNanos());
+    }
   }
 
   private void failElections(int count) {

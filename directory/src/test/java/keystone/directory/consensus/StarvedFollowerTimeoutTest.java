@@ -23,7 +23,7 @@ final class StarvedFollowerTimeoutTest {
     newRollCall(simulation.newProcess("d0"), 0);
     SimProcess follower = simulation.newProcess("d1");
     ElectionTimeout timeout =
-        new ElectionTimeout(follower, () -> 1, (millis, _) -> raftMillis = millis);
+        new ElectionTimeout(follower, () -> 1, (millis, _, _) -> raftMillis = millis);
     ReplicatedLog log = new MemoryLogGroup(2).join(1, follower, () -> true);
     SlowMembers members = new SlowMembers(follower, newRollCall(follower, 1), log, timeout);
     members.start();

@@ -117,6 +117,7 @@ public final class SimCluster {
     consensus = new MemoryLogGroup(MEMBERS, (entry, version) -> observer.onEntry(version, entry));
     consensus.setLossShares(
         at -> simulation.network().uplink(directory.get(at).host()).packetLoss());
+    consensus.setDelays(at -> simulation.network().uplink(directory.get(at).host()).delayNanos());
     SimProcess outside = simulation.newProcess("operator", NEW_BUILD);
     blobs = new MemoryBlobStore(outside, outside::epochMillis);
     observer.watchObjects(blobs::names);

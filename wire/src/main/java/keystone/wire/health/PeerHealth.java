@@ -151,6 +151,11 @@ public final class PeerHealth {
     return nowNanos - lastSentNanos >= PROBE_GAP_NANOS;
   }
 
+  /** Its latest round trip, or -1 if it has never answered. */
+  public long roundTripNanos() {
+    return roundTripNanos;
+  }
+
   /** Its latest round trip or the age of its oldest request, whichever is longer; -1 if neither. */
   public long delayNanos() {
     return Math.max(roundTripNanos, owesAnswer() ? owedNanos() : -1);

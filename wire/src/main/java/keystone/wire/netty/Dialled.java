@@ -19,6 +19,9 @@ final class Dialled extends Connection implements Network.Link {
   private static final long DIAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int DIAL_TIMEOUT_MILLIS = 1000;
 
+  /** So often in a row of failures, a dial waits as long as a connection would for an answer. */
+  private static final int DIALS_PER_PATIENT_ONE = 8;
+
   private final NettyLoop loop;
   private final Address address;
   private final HostNames names;
@@ -27,6 +30,7 @@ final class Dialled extends Connection implements Network.Link {
   private Loop.@Nullable Timer nextDial;
 
   private long lastDialNanos;
+  private int failedDials;
 
   Dialled(NettyLoop loop, Receiver receiver, Address address) {
     this(loop, receiver, address, HostNames.SYSTEM);
@@ -93,7 +97,12 @@ final class Dialled extends Connection implements Network.Link {
   private void connect(@Nullable InetAddress host) {
     nextDial = null;
     Channel channel = Sockets.newClient();
-    channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MILLIS);
+    boolean isPatient = (failedDials + 1) % DIALS_PER_PATIENT_ONE == 0;
+    channel
+        .config()
+        .setOption(
+            ChannelOption.CONNECT_TIMEOUT_MILLIS,
+            isPatient ? Sockets.UNACKNOWLEDGED_LIMIT_MILLIS : DIAL_TIMEOUT_MILLIS);
     attach(channel);
     loop.eventLoop().register(channel);
     if (host == null) {
@@ -102,6 +111,7 @@ final class Dialled extends Connection implements Network.Link {
     }
     ChannelFuture connected = channel.connect(new InetSocketAddress(host, address.port()));
     connected.addListener(_ -> {
+      failedDials = connected.isSuccess() ? 0 : failedDials + 1;
       if (!connected.isSuccess()) {
         channel.close();
       }

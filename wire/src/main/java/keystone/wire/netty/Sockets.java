@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int BACKLOG = 4096;
-  private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3000;
+  static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3000;
   private static final long MAX_UNSENT_BYTES = 256 << 10;
 
   // Linux's struct tcp_info, as far as tcpi_dsack_dups. What an older kernel lacks reads as zero.
