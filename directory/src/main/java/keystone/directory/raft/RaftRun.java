@@ -2,8 +2,6 @@ package keystone.directory.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.alipay.sofa.jraft.util.RepeatedTimer;
-import java.lang.reflect.Field;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.NodeManager;
@@ -21,8 +19,10 @@ import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
@@ -140,7 +141,8 @@ public record ClusterStatus(
     out.writeList(memberSlowness, (slowness, to) -> to.writeEnum(slowness));
     mark.write(out);
     out.writeVarInt(partitions);
-    image.since(0).write(out);
+    // No report shows the accounts, which can take megabytes.
+    image.withCatalog(image.catalog().withAccountsOf(Catalog.EMPTY)).since(0).write(out);
     out.writeBoolean(nodesHeard);
     out.writeBoolean(balanced);
     out.writeDouble(churnPercent);
