@@ -31,14 +31,19 @@ final class RandomApoc {
                     "id",
                     u,
                     "labels",
-                    List.of(dice.of("K", "L"), "X").subList(0, 1 + dice.below(2)),
+                    List.of(dice.of("K", "L"), dice.of("X", "X", "K:X"))
+                        .subList(0, 1 + dice.below(2)),
                     "properties",
                     Map.of("u", u, "p", dice.below(4), "l", List.of(u, 7))))
             .toList(),
         "edges",
         IntStream.range(0, 9)
-            .mapToObj(
-                w -> List.of(dice.below(VERTICES), dice.below(VERTICES), dice.of("R", "R", "S"), w))
+            .mapToObj(w ->
+                List.of(
+                    dice.below(VERTICES),
+                    dice.below(VERTICES),
+                    dice.of("R", "R", "S", "R:S", "RS"),
+                    w))
             .toList());
   }
 
@@ -101,14 +106,25 @@ final class RandomApoc {
               "relationshipFilter: '%s,%s', labelFilter: '%s,%s', beginSequenceAtStart: %b"
                   .formatted(edges(), edges(), labels(), labels(), dice.percent(50)));
       default -> {
-        options.add(dice.maybe(60, "relationshipFilter: '" + edges() + "'"));
-        options.add(dice.maybe(50, "labelFilter: '" + labels() + "'"));
+        options.add(dice.maybe(60, "relationshipFilter: '" + edges() + dice.maybe(20, ",") + "'"));
+        options.add(
+            dice.maybe(
+                50, "labelFilter: '" + labels() + dice.maybe(20, dice.of(",", ", ", ",,")) + "'"));
       }
     }
-    for (String list : List.of("endNodes", "terminatorNodes", "allowlistNodes", "denylistNodes")) {
+    for (String list :
+        List.of(
+            "endNodes",
+            "terminatorNodes",
+            "allowlistNodes",
+            "denylistNodes",
+            "whitelistNodes",
+            "blacklistNodes")) {
       options.add(dice.maybe(12, list + ": " + dice.of("[b]", "[c]", "[a, b, c]", "[]")));
     }
-    if (!isTree) {
+    if (isTree) {
+      options.add(dice.maybe(15, "uniqueness: 'NODE_PATH'"));
+    } else {
       options.add(
           dice.maybe(
               50, "uniqueness: '" + dice.of("NONE", "NODE_PATH", "RELATIONSHIP_PATH") + "'"));
@@ -119,13 +135,52 @@ final class RandomApoc {
   }
 
   private String edges() {
-    return dice.of("R", "R>", "<R", "R|S", "R>|<S", "<R|S", ">", "<", "S>|Absent", "S|", "R>|S>");
+    return dice.of(
+        "R",
+        "R>",
+        "<R",
+        "R|S",
+        "R>|<S",
+        "<R|S",
+        ">",
+        "<",
+        "S>|Absent",
+        "S|",
+        "R>|S>",
+        "<R>",
+        "`R:S`>",
+        "<`R:S`|RS",
+        "R:S",
+        ":R>|:S",
+        "`R`");
   }
 
   private String labels() {
     return dice.of(
-        "*", "*", "K|L", "+K", "-X", "/X", ">L", "K|>X", "K:X|L", "-K:X", "/L|>K", "-L|/X", "-X|K",
-        "/X|L");
+        "*",
+        "*",
+        "K|L",
+        "+K",
+        "-X",
+        "/X",
+        ">L",
+        "K|>X",
+        "K:X|L",
+        "-K:X",
+        "/L|>K",
+        "-L|/X",
+        "-X|K",
+        "/X|L",
+        "-K\\\\:X",
+        "/K\\\\:X|L",
+        ":K",
+        "-:X",
+        "-*",
+        ">*",
+        "/*",
+        "*|K",
+        "K||L",
+        "-X|");
   }
 
   private String date() {

@@ -19,10 +19,14 @@ record RandomMerge(Map<String, Object> parameters, String statement, String resu
       UNWIND $vertices AS v
       FOREACH (label IN [x IN v.labels WHERE x = 'K'] | CREATE (n:K {id: v.id}) SET n += v.properties)
       FOREACH (label IN [x IN v.labels WHERE x = 'L'] | CREATE (n:L {id: v.id}) SET n += v.properties)
-      WITH v WHERE 'X' IN v.labels MATCH (n {u: v.properties.u}) SET n:X
+      WITH v MATCH (n {u: v.properties.u})
+      FOREACH (label IN [x IN v.labels WHERE x = 'X'] | SET n:X)
+      FOREACH (label IN [x IN v.labels WHERE x = 'K:X'] | SET n:`K:X`)
       WITH count(*) AS marked UNWIND $edges AS e MATCH (a {u: e[0]}), (b {u: e[1]})
       FOREACH (type IN [x IN [e[2]] WHERE x = 'R'] | CREATE (a)-[:R {w: e[3]}]->(b))
       FOREACH (type IN [x IN [e[2]] WHERE x = 'S'] | CREATE (a)-[:S {w: e[3]}]->(b))
+      FOREACH (type IN [x IN [e[2]] WHERE x = 'R:S'] | CREATE (a)-[:`R:S` {w: e[3]}]->(b))
+      FOREACH (type IN [x IN [e[2]] WHERE x = 'RS'] | CREATE (a)-[:RS {w: e[3]}]->(b))
       """;
 
   private static final int MERGED = 5;

@@ -20,6 +20,7 @@ import keystone.query.expression.Constant;
 import keystone.query.expression.VerticesById;
 import keystone.query.walk.Branch;
 import keystone.query.walk.EdgeFilter;
+import keystone.query.walk.FilterText;
 import keystone.query.walk.Route;
 import keystone.query.walk.VertexFilter;
 import keystone.query.walk.Walk;
@@ -68,14 +69,10 @@ final class PathOptions {
         true);
   }
 
-  /** One path to each vertex. */
+  /** One path to each vertex, whatever uniqueness the options give. */
   Stream<Branch> tree(boolean withProperties) {
     if (options.integer("minLevel", -1) > 1) {
       throw call.failure("minLevel can only be 0 or 1");
-    }
-    if (options.choice("uniqueness", Route.Uniqueness.values(), Route.Uniqueness.NODE_GLOBAL)
-        != Route.Uniqueness.NODE_GLOBAL) {
-      throw call.failure("its uniqueness is always NODE_GLOBAL");
     }
     return walk(Route.Uniqueness.NODE_GLOBAL, withProperties);
   }
@@ -123,7 +120,7 @@ final class PathOptions {
     if (text.length() > Character.MAX_VALUE) {
       throw call.failure(name + " is too long");
     }
-    return text.isBlank() ? List.of() : List.of(text.split(",", -1));
+    return FilterText.steps(text);
   }
 
   private static List<String> everyOther(List<String> sequence, int first) {
@@ -132,10 +129,13 @@ final class PathOptions {
         .toList();
   }
 
+  /** Those of the first option that has any. */
   private Set<VertexId> vertices(String... names) {
-    Set<VertexId> all = new HashSet<>();
-    Stream.of(names).forEach(name -> all.addAll(verticesIn(options.value(name))));
-    return all;
+    Set<VertexId> found = new HashSet<>();
+    for (int i = 0; i < names.length && found.isEmpty(); i++) {
+      found.addAll(verticesIn(options.value(names[i])));
+    }
+    return found;
   }
 
   /** Takes a vertex, its id or its element id, or a list of them. */

@@ -30,24 +30,19 @@ public record EdgeFilter(@Nullable Set<Integer> outgoing, @Nullable Set<Integer>
 
   /** An empty text allows every edge, and an arrow alone every type. */
   public static EdgeFilter parse(String text, NameLookup names) {
-    List<String> items =
-        Stream.of(text.split("\\|", -1))
-            .map(String::strip)
-            .filter(item -> !item.isEmpty() || text.isBlank())
-            .toList();
-    return new EdgeFilter(types(items, '<', names), types(items, '>', names));
+    List<FilterText.TypeItem> items = FilterText.types(text);
+    return new EdgeFilter(
+        types(items.stream().filter(FilterText.TypeItem::outgoing).toList(), names),
+        types(items.stream().filter(FilterText.TypeItem::incoming).toList(), names));
   }
 
-  private static @Nullable Set<Integer> types(List<String> items, char otherWay, NameLookup names) {
+  private static @Nullable Set<Integer> types(List<FilterText.TypeItem> items, NameLookup names) {
     Set<Integer> types = new TreeSet<>();
-    for (String item : items) {
-      if (item.indexOf(otherWay) < 0 || (item.indexOf('<') >= 0 && item.indexOf('>') >= 0)) {
-        String name = item.replaceAll("[<>:`]", "").strip();
-        if (name.isEmpty()) {
-          return null;
-        }
-        types.add(names.type(name));
+    for (FilterText.TypeItem item : items) {
+      if (item.type() == null) {
+        return null;
       }
+      types.add(names.type(item.type()));
     }
     return types;
   }

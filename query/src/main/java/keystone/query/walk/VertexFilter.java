@@ -6,9 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +34,7 @@ public record VertexFilter<T>(
 
   /**
    * One for each step of a sequence, written as in {@code +Account|-Closed|/Mule|>Bank:Foreign}. A
-   * label without a sign is allowed, and a star is any.
+   * label without a sign is allowed, and so is any if the step allows none by name.
    */
   public static List<VertexFilter<List<String>>> ofLabels(List<String> steps) {
     List<Map<Character, List<List<String>>>> parsed =
@@ -86,29 +83,20 @@ public record VertexFilter<T>(
 
   private static Map<Character, List<List<String>>> bySign(String step) {
     Map<Character, List<List<String>>> bySign = new HashMap<>();
-    for (String item :
-        Stream.of(step.split("\\|", -1))
-            .map(String::strip)
-            .filter(each -> !each.isEmpty())
-            .toList()) {
-      boolean signed = "+-/>".indexOf(item.charAt(0)) >= 0;
-      if (item.substring(signed ? 1 : 0).replace(":", "").isBlank()) {
-        throw new KeystoneException(
-            ErrorCode.PROCEDURE_CALL_FAILED, "A label filter has an item without a label");
+    for (FilterText.LabelItem item : FilterText.labels(step)) {
+      List<List<String>> choices = bySign.computeIfAbsent(item.sign(), _ -> new ArrayList<>());
+      if (!item.labels().isEmpty()) {
+        choices.add(item.labels());
       }
-      bySign
-          .computeIfAbsent(signed ? item.charAt(0) : '+', _ -> new ArrayList<>())
-          .add(
-              Stream.of(item.substring(signed ? 1 : 0).split(":", -1))
-                  .map(String::strip)
-                  .filter(name -> !name.isEmpty() && !name.equals("*"))
-                  .toList());
     }
     return bySign;
   }
 
   private static Predicate<List<String>> anyOf(
       @Nullable List<List<String>> choices, boolean ifNone) {
-    return labels -> choices == null ? ifNone : choices.stream().anyMatch(labels::containsAll);
+    return labels ->
+        choices == null || choices.isEmpty()
+            ? ifNone
+            : choices.stream().anyMatch(labels::containsAll);
   }
 }
