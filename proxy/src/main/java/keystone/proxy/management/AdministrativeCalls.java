@@ -7,11 +7,14 @@ import keystone.model.KeystoneException;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.retry.Replays;
+import keystone.query.gds.GraphsInUse;
+import keystone.query.gds.ProjectedGraphs;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's administrative calls, through all of its attempts. Changes of users, teams and
  * expiry are <em>held</em> until the commit. The others are <em>made</em> at once, and never again.
+ * Calls on projected graphs are made again, on the graphs that they first met.
  */
 public final class AdministrativeCalls {
 
@@ -25,6 +28,7 @@ public final class AdministrativeCalls {
   private final CallLog<CatalogEdit> held = new CallLog<>();
   private final boolean readOnly;
   private final @Nullable IdempotencyKey key;
+  private @Nullable GraphsInUse graphs;
   private boolean holds = true;
   private boolean hasLookedAgain;
   private Position settled = Position.START;
@@ -49,6 +53,20 @@ public final class AdministrativeCalls {
     return new Position(made.position(), held.position());
   }
 
+  /** Comes before the transaction's statements are replayed. */
+  public void beginReplay() {
+    if (graphs != null) {
+      graphs.beginReplay();
+    }
+  }
+
+  /** For when nothing so far will be replayed. */
+  public void forgetGraphs() {
+    if (graphs != null) {
+      graphs.forget();
+    }
+  }
+
   /** Comes before a replay of the statement that made the calls between these positions. */
   public void seek(Position from, Position to) {
     made.seek(from.made, to.made);
@@ -59,6 +77,9 @@ public final class AdministrativeCalls {
   public void restartStatement() {
     seek(settled, Position.NEVER);
     held.truncate();
+    if (graphs != null) {
+      graphs.endReplay();
+    }
   }
 
   /** Throws if this run has left out a call that an earlier one made. */
@@ -76,6 +97,13 @@ public final class AdministrativeCalls {
    */
   public void holdNothing() {
     holds = false;
+  }
+
+  GraphsInUse graphsAmong(ProjectedGraphs all) {
+    if (graphs == null) {
+      graphs = new GraphsInUse(all);
+    }
+    return graphs;
   }
 
   boolean areKeyed() {

@@ -37,7 +37,7 @@ import keystone.proxy.schema.ExpiryChanges;
 import keystone.proxy.schema.KeyRelease;
 import keystone.proxy.schema.SchemaChanges;
 import keystone.proxy.system.Administration;
-import keystone.query.gds.ProjectedGraphs;
+import keystone.query.gds.GraphsInUse;
 import keystone.query.graph.ChangeFeed;
 import keystone.query.graph.Checkpoints;
 import keystone.query.graph.ExpiryChange;
@@ -59,8 +59,8 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   private static final int MOST_LOCATOR_POLLS = 100;
 
   @Override
-  public ProjectedGraphs.Own projectedGraphs() {
-    return services.graphs()
+  public GraphsInUse.Own projectedGraphs() {
+    return caller.calls().graphsAmong(services.graphs())
     .new Own(
         caller.identity().idIn(services.directory().latestCatalog()),
         // Its ids change when a second label first hides a key.

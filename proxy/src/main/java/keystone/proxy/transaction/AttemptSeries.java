@@ -288,6 +288,7 @@ final class AttemptSeries {
   void close() {
     leaveFor(Phase.Closed.INSTANCE);
     stake.close();
+    client.calls().forgetGraphs();
     meter.close();
     services.watchdog().forget(lifeline);
   }

@@ -59,6 +59,7 @@ final class History {
 
   /** The client has seen something that cannot be checked again. */
   void lose() {
+    calls.forgetGraphs();
     if (!lost) {
       lost = true;
       steps.clear();
@@ -123,6 +124,7 @@ final class History {
   }
 
   private void replaySteps(Attempt attempt) {
+    calls.beginReplay();
     int edits = 0;
     for (Step step : steps) {
       ReplayedRows rows = new ReplayedRows(step.rows(), step.isCutShort());

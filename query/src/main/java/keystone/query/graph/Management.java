@@ -9,7 +9,7 @@ import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
-import keystone.query.gds.ProjectedGraphs;
+import keystone.query.gds.GraphsInUse;
 
 /**
  * What a statement may do to the database, and not to the graph. Every change waits for the commit,
@@ -17,7 +17,7 @@ import keystone.query.gds.ProjectedGraphs;
  */
 public interface Management {
   /** The graphs that the user has projected in this proxy. */
-  ProjectedGraphs.Own projectedGraphs();
+  GraphsInUse.Own projectedGraphs();
 
   /** Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
   boolean changeSchema(SchemaCommand command);

@@ -134,7 +134,7 @@ final class GdsProcedures {
     ProjectedGraph graph =
         new Projector(execution)
             .project(call.argument(1), call.argument(2), new Settings(call.map(3)));
-    call.management().projectedGraphs().add(call.name(0), graph, execution.random().nextLong());
+    call.management().projectedGraphs().add(call.name(0), graph);
     return Stream.of(
         Arrays.<@Nullable Object>asList(
             call.argument(1),
@@ -151,10 +151,7 @@ final class GdsProcedures {
   }
 
   private static Stream<List<Object>> drop(Call call) {
-    Optional<List<Object>> dropped =
-        call.management()
-            .projectedGraphs()
-            .drop(call.name(0), call.execution().random().nextLong());
+    Optional<List<Object>> dropped = call.management().projectedGraphs().drop(call.name(0));
     if (dropped.isEmpty() && !Boolean.FALSE.equals(call.argument(1))) {
       throw ProjectedGraphs.missing(call.name(0));
     }

@@ -22,7 +22,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.EdgeIds;
 import keystone.query.execution.Work;
-import keystone.query.gds.ProjectedGraphs;
+import keystone.query.gds.GraphsInUse;
 import keystone.query.graph.Batches;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
@@ -184,8 +184,8 @@ public final class MemoryGraph implements Graph, Management {
   }
 
   @Override
-  public ProjectedGraphs.Own projectedGraphs() {
-    return database.projectedGraphs.new Own("", "", 0, _ -> () -> {});
+  public GraphsInUse.Own projectedGraphs() {
+    return new GraphsInUse(database.projectedGraphs).new Own("", "", 0, _ -> () -> {});
   }
 
   @Override

@@ -3,8 +3,12 @@ package keystone.sim.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import keystone.proxy.access.Identity;
+import keystone.runtime.Fiber;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +18,13 @@ final class ProjectedGraphTest {
       "CALL gds.graph.project('g', '*', '*') YIELD nodeCount, relationshipCount";
   private static final String COMPONENTS =
       "CALL gds.wcc.stream('g') YIELD componentId RETURN count(DISTINCT componentId)";
+
+  private static final String DROP = "CALL gds.graph.drop('g') YIELD graphName";
+  private static final String WRITE =
+      "CALL gds.degree.write('g', {writeProperty: '%s'}) YIELD nodePropertiesWritten AS %<s";
+  private static final String REVERSED =
+      "CALL gds.graph.project('g', '*', {R: {orientation: 'REVERSE'}}) YIELD projectMillis";
+  private static final String DEGREES = "MATCH (v:V)-->(:Secret) RETURN v.out, v.in";
 
   private final CalmCluster cluster = new CalmCluster(4);
 
@@ -32,6 +43,58 @@ final class ProjectedGraphTest {
                 0, "CALL gds.degree.write('g', {writeProperty: 'd'}) YIELD nodePropertiesWritten"))
         .isEqualTo("[2]");
     assertThat(cluster.run(1, "MATCH (v:V) RETURN sum(v.d)")).isEqualTo("[1.0]");
+  }
+
+  @Test
+  void aReplayUsesTheGraphsThatTheFirstRunUsed() {
+    cluster.run(0, PROJECT);
+    replayed(
+        List.of(WRITE.formatted("out"), DROP, REVERSED + " RETURN 1", WRITE.formatted("in")),
+        () -> {});
+
+    assertThat(cluster.run(1, DEGREES)).isEqualTo("[1.0, 0.0]");
+    cluster.run(0, WRITE.formatted("out"));
+    assertThat(cluster.run(1, DEGREES)).isEqualTo("[0.0, 0.0]");
+  }
+
+  @Test
+  void aReplayFindsTheGraphThatItHasDropped() {
+    cluster.run(0, PROJECT);
+    replayed(List.of(WRITE.formatted("out"), DROP), () -> {});
+
+    assertThat(cluster.run(1, DEGREES)).isEqualTo("[1.0, null]");
+    assertThat(cluster.run(0, "CALL gds.graph.exists('g') YIELD exists")).isEqualTo("[false]");
+  }
+
+  @Test
+  void aReplayNeitherUsesNorDropsAnotherTransactionsGraph() {
+    cluster.run(0, PROJECT);
+    replayed(List.of(WRITE.formatted("out"), DROP), () -> cluster.run(0, REVERSED));
+
+    assertThat(cluster.run(1, DEGREES)).isEqualTo("[1.0, null]");
+    cluster.run(0, WRITE.formatted("in"));
+    assertThat(cluster.run(1, DEGREES)).isEqualTo("[1.0, 0.0]");
+  }
+
+  /** Runs a transaction whose snapshot a rival outdates. The other work comes before its commit. */
+  private void replayed(List<String> statements, Runnable beforeCommit) {
+    CompletableFuture<Boolean> mayCommit = new CompletableFuture<>();
+    boolean[] hasRun = {false};
+    CompletableFuture<Boolean> committed =
+        cluster.start(
+            0,
+            transaction -> {
+              statements.forEach(each -> CalmCluster.step(transaction, each, Map.of()));
+              hasRun[0] = true;
+              Fiber.await(mayCommit);
+              transaction.commit();
+              return true;
+            });
+    cluster.runUntil(() -> hasRun[0] || committed.isDone());
+    cluster.run(1, "MATCH (v:V) SET v.touched = true");
+    beforeCommit.run();
+    mayCommit.complete(true);
+    cluster.await(committed);
   }
 
   @Test
