@@ -3,10 +3,14 @@ package keystone.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -93,6 +97,22 @@ final class MemoryAccountingTest {
           .as(statement)
           .isThrownBy(() -> database.run(statement));
     }
+  }
+
+  @Test
+  void iterateCopiesNoParameterForEachRow() {
+    Map<String, Long> table = new HashMap<>();
+    LongStream.range(0, 50_000).forEach(i -> table.put("k" + i, i));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+    database.run(
+        "CALL apoc.periodic.iterate('UNWIND range(1, 500) AS i RETURN i', 'CREATE (:Item {i: $i + $k7})', {batchMode: 'SINGLE', params: $table})",
+        Map.of("table", table));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(300L << 20);
+    assertThat(database.run("MATCH (n:Item) RETURN min(n.i), count(*)").rows())
+        .containsExactly(List.of(8L, 500L));
   }
 
   private static String repeated(String form, String separator) {

@@ -2,6 +2,8 @@ package keystone.query.batch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
@@ -73,6 +75,11 @@ public final class Batch {
       columns[slot] = column;
     }
     return column;
+  }
+
+  /** How many columns have been set here, or been taken from the rows that it selects. */
+  public int ownColumnCount() {
+    return (int) Arrays.stream(columns).filter(Objects::nonNull).count();
   }
 
   /** Whether some step has filled a slot. */

@@ -104,6 +104,17 @@ public final class Memory {
     return current;
   }
 
+  /** Counts what a step has made, for as long as it takes to pass that on. */
+  public boolean holding(long bytes, BooleanSupplier passOn) {
+    Reservation made = new Reservation();
+    try {
+      made.grow(bytes);
+      return passOn.getAsBoolean();
+    } finally {
+      made.release();
+    }
+  }
+
   /** The innermost scope. */
   public Scope scope() {
     return current;

@@ -13,7 +13,8 @@ record ScopedSink(Memory memory, Work work, int width, Sink step) implements Sin
   public boolean accept(Batch batch) {
     work.step(batch.size());
     try (Memory.Scope scope = memory.enter()) {
-      scope.grow((long) Long.BYTES * ((long) width * batch.size() + batch.slotCount()));
+      scope.grow(
+          (long) Long.BYTES * ((long) Math.max(1, width) * batch.size() + batch.slotCount()));
       return step.accept(batch);
     }
   }

@@ -8,6 +8,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Sink;
+import keystone.query.graph.Footprint;
 
 /** Tests one row's paths of one length, in batches that grow, and passes on those that are kept. */
 final class Candidates {
@@ -50,6 +51,15 @@ final class Candidates {
       return more;
     }
     Batch rows = rowsOf.apply(paths);
+    return execution.memory().holding(bytesOfLists(rows), () -> testAndPassOn(rows));
+  }
+
+  /** The items are the graph's, but each path has a list of its arcs and one for each variable. */
+  private long bytesOfLists(Batch rows) {
+    return (long) rows.ownColumnCount() * rows.size() * Footprint.ofList(length);
+  }
+
+  private boolean testAndPassOn(Batch rows) {
     batchSize = Math.min(4 * batchSize, 1 + MOST_EDGES / (8 + length));
     IntArrayList kept = new IntArrayList();
     conditions.run(

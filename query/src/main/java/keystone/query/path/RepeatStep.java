@@ -218,8 +218,11 @@ public final class RepeatStep extends StreamingStep {
           if (paths.length() < link.max()) {
             pending.add(paths);
             memory.grow(sizeBytes(paths));
+            return taker.test(paths);
           }
-          return taker.test(paths);
+          return execution
+              .memory()
+              .holding((long) paths.rows().size() * PATH_BYTES, () -> taker.test(paths));
         };
     boolean more =
         reached.test(new Paths(0, rows, starts, Collections.nCopies(rows.size(), Trail.EMPTY)));

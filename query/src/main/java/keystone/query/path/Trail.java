@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Trail {
   private static final @Nullable Object[] NO_ITEMS = {};
+  private static final int EDGE_BYTES = 56;
   static final Trail EMPTY = new Trail(null, 0, NO_ITEMS);
 
   private final @Nullable Trail earlier;
@@ -35,6 +36,15 @@ public final class Trail {
   /** What the items of all its repetitions take, including those that it shares. */
   long itemBytes() {
     return itemBytes;
+  }
+
+  /** What it takes if it shares no part with another, beside its items' values. */
+  long ownBytes() {
+    long bytes = 0;
+    for (Trail at = this; at.earlier != null; at = at.earlier) {
+      bytes += EDGE_BYTES + (long) Footprint.SLOT_BYTES * at.items.length;
+    }
+    return bytes;
   }
 
   /** The trail of a list of edges. */

@@ -104,7 +104,9 @@ final class TwoEndedPaths {
   }
 
   private boolean flush() {
-    wanted = wanted && taker.test(found);
+    // Unlike the trails of a walk, these share no edges.
+    long bytes = found.trails().stream().mapToLong(Trail::ownBytes).sum();
+    wanted = wanted && execution.memory().holding(bytes, () -> taker.test(found));
     found = new Paths(found.length(), 0);
     return wanted;
   }

@@ -182,26 +182,42 @@ final class Iterate {
     memory.resize(committedMoves.sizeBytes());
   }
 
-  /** The parameters that the action uses, as one map for each time that it runs. */
-  private Column runs() {
+  /**
+   * The parameters that the action uses: one map of those that all its runs share, and one for each
+   * run.
+   */
+  private Column[] runs() {
     Set<String> used = compile(action, Map.of()).parameters();
+    Map<String, @Nullable Object> shared = among(used, given);
     ValueColumn runs = new ValueColumn(1);
     for (int at = 0; at < (rowByRow ? rows.size() : 1); at++) {
-      Map<String, @Nullable Object> parameters = new HashMap<>(given);
-      parameters.putAll(rowByRow ? rows.get(at) : Map.of());
-      parameters.put(BATCH, rows);
-      parameters.put("_count", report.total() + at);
-      parameters.keySet().retainAll(used);
-      runs.add(parameters);
+      Map<String, @Nullable Object> own = among(used, rowByRow ? rows.get(at) : Map.of());
+      own.remove(BATCH);
+      own.putAll(among(used, Map.of("_count", report.total() + at)));
+      execution.charge(Footprint.ofMap(own.size()));
+      shared.keySet().removeAll(own.keySet());
+      runs.add(own);
     }
-    return runs;
+    shared.putAll(among(used, Map.of(BATCH, rows)));
+    return new Column[] {Columns.filled(shared, 1), runs};
+  }
+
+  private static Map<String, @Nullable Object> among(
+      Set<String> names, Map<String, ? extends @Nullable Object> values) {
+    Map<String, @Nullable Object> found = new HashMap<>();
+    values.forEach((name, value) -> {
+      if (names.contains(name)) {
+        found.put(name, value);
+      }
+    });
+    return found;
   }
 
   private void commitOrGiveUp(Column[] runs) {
     for (int failures = 1; ; failures++) {
       execution.checkpoint();
       try {
-        report.committed(rows.size(), batches.commit(graph -> write(graph, runs[0])));
+        report.committed(rows.size(), batches.commit(graph -> write(graph, runs[0], runs[1])));
         committedMoves.addAll(movesOfBatch);
         return;
       } catch (KeystoneException e) {
@@ -224,11 +240,11 @@ final class Iterate {
   }
 
   /** Each run of the action is a statement of the batch's transaction. */
-  private Map<Counter, Long> write(Graph graph, Column runs) {
+  private Map<Counter, Long> write(Graph graph, Column shared, Column runs) {
     movesOfBatch = new Moves();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (int at = 0; at < runs.size(); at++) {
-      Column[] packed = movesOfBatch.appliedTo(Columns.filled(runs.value(at), 1));
+      Column[] packed = movesOfBatch.appliedTo(shared, Columns.filled(runs.value(at), 1));
       execution
           .within(graph, () -> act(packed))
           .forEach((counter, count) -> counters.merge(counter, count, Long::sum));
@@ -238,8 +254,10 @@ final class Iterate {
 
   private void act(Column[] packed) {
     Map<String, @Nullable Object> parameters = new HashMap<>();
-    ((Map<?, ?>) requireNonNull(CarriedElements.refresh(execution, packed)[0].value(0)))
-        .forEach((name, value) -> parameters.put((String) name, value));
+    for (Column some : CarriedElements.refresh(execution, packed)) {
+      ((Map<?, ?>) requireNonNull(some.value(0)))
+          .forEach((name, value) -> parameters.put((String) name, value));
+    }
     compile(action, parameters).run(execution, parameters, _ -> true);
     if (execution.hasMutations()) {
       movesOfBatch.addAll(execution.mutations().moves());

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls a procedure for each row. One with no columns passes each row on. */
 public final class ProcedureStep extends StreamingStep {
   private static final long BATCH_BYTES = 1 << 20;
+  private static final int BATCHES_A_LIMIT = 8;
 
   private final Procedure procedure;
   private final Definition.Body body;
@@ -66,7 +67,7 @@ public final class ProcedureStep extends StreamingStep {
         for (int i = 0; i < calls.size(); i++) {
           try (Stream<? extends List<?>> results =
               ofEach == null ? body.rows(calls.get(i)) : ofEach.get(i).stream()) {
-            if (!push(results.iterator(), batch, from + i, next)) {
+            if (!push(execution, results.iterator(), batch, from + i, next)) {
               return false;
             }
           }
@@ -84,15 +85,22 @@ public final class ProcedureStep extends StreamingStep {
     return Call.checked(procedure, execution, values, read);
   }
 
-  private boolean push(Iterator<? extends List<?>> results, Batch batch, int row, Sink next) {
+  /** The results are charged for as long as later steps have them. */
+  private boolean push(
+      Execution execution, Iterator<? extends List<?>> results, Batch batch, int row, Sink next) {
+    long enoughBytes =
+        Math.min(BATCH_BYTES, execution.graph().memoryLimitBytes() / BATCHES_A_LIMIT);
     while (results.hasNext()) {
       List<List<?>> some = new ArrayList<>();
+      Footprint footprint = new Footprint();
       long sizeBytes = 0;
-      while (some.size() < Batch.ROWS && sizeBytes < BATCH_BYTES && results.hasNext()) {
+      do {
         some.add(results.next());
-        sizeBytes += Footprint.of(some.getLast());
-      }
-      if (!next.accept(joined(batch, row, some))) {
+        sizeBytes += footprint.add(some.getLast());
+      } while (some.size() < Batch.ROWS && sizeBytes < enoughBytes && results.hasNext());
+      if (!execution
+          .memory()
+          .holding(footprint.heapBytes(), () -> next.accept(joined(batch, row, some)))) {
         return false;
       }
     }
