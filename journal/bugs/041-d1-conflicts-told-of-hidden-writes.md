@@ -39,6 +39,16 @@ Two things were nearly missed:
 - A read under a `LIMIT` may give other rows the second time, with no change at all. Such a read falls back on comparing its whole answers at
   both versions. So does one that showed the transaction's own changes, whose digest says nothing of the stored graph.
 
+## What the fix broke
+
+The tester of the fix found two new bugs in it within minutes.
+
+- **Write skew across a change of rights.** Reads were kept only while the user was limited, but after a refusal *all* keys were certified from
+  the later version. A user who was denied, or given back, an unrelated type in mid-transaction had reads that nobody asked again. Such a
+  refusal is now a loss. Keeping every serializable user's reads would also have done, at a digest of each row for those who gain nothing.
+- **A limited writer starved at a busy row.** The recheck came before the prepare, to keep locks short. So it lost there every time, never met the
+  conflict of its row, and never got the lock that follows from that. The prepare now comes first, and lapses after 500 ms as an early one does.
+
 ## Cost
 
 - A limited user's serializable writer takes one more tick, and makes its guarded reads twice. Where the fallback is needed, it reads the whole
@@ -49,7 +59,7 @@ Two things were nearly missed:
 
 ## What stays
 
-- Hidden writers that meet a read's keys more often than a recheck takes still starve it, for 20 s. That needs locks on what was read (C8).
+- Hidden writers that meet a read's keys more often than a recheck takes still hold it up, and can starve it. That needs locks on what was read (C8).
 - Under either isolation, writing a row conflicts with a write of its hidden properties. That tells that the row was written, and no value.
 - A hidden write during the recheck makes the commit later, and a later commit can meet a visible rival. That is time, which is not hidden.
 

@@ -8,6 +8,7 @@ import keystone.model.catalog.Isolation;
 import keystone.model.change.Change;
 import keystone.model.io.Level;
 import keystone.proxy.commit.Certification;
+import keystone.proxy.retry.Conflict;
 import org.jspecify.annotations.Nullable;
 
 /** What a serializable attempt keeps for its certificate, and what it may not do (W53). */
@@ -20,6 +21,7 @@ final class SerializableRun {
   private final GraphServices services;
   private final Caller caller;
   private final AttemptMemory memory;
+  private boolean hasUnkeptReads;
   private boolean hasAskedManagement;
 
   /** Null until a limited user has read. */
@@ -42,17 +44,28 @@ final class SerializableRun {
     return recheck;
   }
 
-  /** Makes a {@link Recheck} if a hidden write could have the commit refused, and says whether. */
-  boolean recheckIfGuarded(Attempt attempt, boolean all) {
-    if (recheck == null || attempt.writes().isEmpty() || attempt.writes().isBlind()) {
-      return false;
+  /** Its user saw everything then, though it may not at the commit. */
+  void noteUnkeptRead() {
+    hasUnkeptReads = true;
+  }
+
+  boolean needsRecheck(Attempt attempt) {
+    return recheck != null
+        && !attempt.writes().isEmpty()
+        && !attempt.writes().isBlind()
+        && ofOwnChanges(attempt).hasGuardedReads();
+  }
+
+  void recheck(Attempt attempt, boolean all) {
+    long contested = ofOwnChanges(attempt).element();
+    if (all && hasUnkeptReads) {
+      throw new Conflict(contested, List.of());
     }
-    Certification certification = recheck.certification(attempt.writes().changes(), reads.keys);
-    if (!certification.hasGuardedReads()) {
-      return false;
-    }
-    recheck.run(attempt.snapshot(), all, certification.element());
-    return true;
+    recheck().run(attempt.snapshot(), all, contested);
+  }
+
+  private Certification ofOwnChanges(Attempt attempt) {
+    return recheck().certification(attempt.writes().changes(), reads.keys);
   }
 
   /** No key names what such a call reads, or what it changes. */

@@ -1,5 +1,7 @@
 package keystone.proxy.attempt;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
@@ -71,15 +73,19 @@ public final class TrackedReads {
     return serializable == null ? null : serializable.of(attempt, changes);
   }
 
+  /** Whether hidden writes could have its commit refused (W54). */
+  public boolean needsRecheck() {
+    return serializable != null && serializable.needsRecheck(attempt);
+  }
+
   /**
-   * Comes before each try to commit. If hidden writes could have that refused, it asks the reads
-   * concerned again, and returns true (W54).
+   * Asks the reads concerned again.
    *
-   * @param wasRefused whether an earlier try of this attempt was
+   * @param wasRefused whether an earlier try of this attempt to commit was
    * @throws Conflict if an answer has changed
    */
-  public boolean recheck(boolean wasRefused) {
-    return serializable != null && serializable.recheckIfGuarded(attempt, wasRefused);
+  public void recheck(boolean wasRefused) {
+    requireNonNull(serializable).recheck(attempt, wasRefused);
   }
 
   /** Whether it has read no edge and made no scan. */
@@ -160,17 +166,19 @@ public final class TrackedReads {
       return open(overlay, planned, input, guess, null);
     }
     Read read = open(overlay, planned, input, guess, serializable.reads);
-    return rights.isLimited()
-        ? serializable
-            .recheck()
-            .open
-            .note(
-                planned,
-                input,
-                Questions.Version::whole,
-                showsOwnChanges(overlay, planned, input),
-                read)
-        : read;
+    if (!rights.isLimited()) {
+      serializable.noteUnkeptRead();
+      return read;
+    }
+    return serializable
+        .recheck()
+        .open
+        .note(
+            planned,
+            input,
+            Questions.Version::whole,
+            showsOwnChanges(overlay, planned, input),
+            read);
   }
 
   private Read open(

@@ -102,7 +102,16 @@ public final class PendingWrites {
     whole = true;
   }
 
-  /** Call it before waiting for the client. */
+  /** Replaces their certificate, unless they have to be prepared again. */
+  public boolean tryToCertify(@Nullable Certification later) {
+    Commit ready = areReady() ? commit : null;
+    if (ready != null && later != null) {
+      ready.certify(later);
+    }
+    return ready != null;
+  }
+
+  /** Call it before a wait that may be long, as for the client. */
   public void startExpiry() {
     if (commit != null && expiry == null) {
       lockedAtNanos = loop.nowNanos();

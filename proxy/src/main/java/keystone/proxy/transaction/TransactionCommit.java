@@ -1,10 +1,12 @@
 package keystone.proxy.transaction;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
+import keystone.model.change.Change;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.StagedDeletes;
 import keystone.proxy.catalog.CatalogDraft;
@@ -44,8 +46,17 @@ final class TransactionCommit {
   long publish() {
     attempts.current().writes().requireNoBreach();
     for (RetryPolicy refusals = null; ; ) {
-      boolean isRechecked = attempts.current().reads().recheck(refusals != null);
-      PendingWrites.Claim writes = claim(isRechecked);
+      // Ahead of the claim, since it may wait, and an early prepare must lapse meanwhile.
+      client.reviewRights();
+      PendingWrites pending = attempts.locks().pending();
+      if (!pending.areReady()) {
+        attempts.prepareWrites(attempts.current());
+      }
+      boolean isRechecked = attempts.current().reads().needsRecheck();
+      if (isRechecked) {
+        recheck(pending, refusals != null);
+      }
+      PendingWrites.Claim writes = pending.claim();
       try {
         return publish(writes);
       } catch (Conflict refusal) {
@@ -68,15 +79,16 @@ final class TransactionCommit {
     }
   }
 
-  /** Prepares the writes unless an early prepare will do, which it cannot after a recheck. */
-  private PendingWrites.@Nullable Claim claim(boolean isRechecked) {
-    // Ahead of the claim, since it may wait, and an early prepare must lapse meanwhile.
+  /** It follows the prepare, so that a loss of a row still leads to a turn or a lock (W54). */
+  private void recheck(PendingWrites pending, boolean wasRefused) {
+    Attempt attempt = attempts.current();
+    pending.startExpiry();
+    attempt.reads().recheck(wasRefused);
     client.reviewRights();
-    PendingWrites pending = attempts.locks().pending();
-    if (isRechecked || !pending.areReady()) {
-      attempts.prepareWrites(attempts.current());
+    List<Change> changes = attempts.key.finalChanges(attempt);
+    if (!pending.tryToCertify(attempt.reads().certification(changes))) {
+      attempts.prepareWrites(attempt);
     }
-    return pending.claim();
   }
 
   private long publish(PendingWrites.@Nullable Claim writes) {

@@ -110,6 +110,37 @@ final class HiddenConflictTest {
     assertThat(open.commit()).startsWith("CONFLICT");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesWhatItReadWhileNothingWasHidden(boolean isLimitedAtFirst) {
+    declare();
+    String denial = "DENY TRAVERSE ON GRAPH * RELATIONSHIPS OWES ";
+    String hop = "MATCH (:Patient {id: 1})-[m:MET]->() RETURN count(m)";
+    String visits = "MATCH (s:Shop {id: 1}) RETURN s.visits";
+    db.user("bo", "GRANT ALL ON GRAPH *");
+    db.root(isLimitedAtFirst ? denial + "TO bo" : "RETURN 1");
+    OpenTransaction open = writerAfter("bo", isLimitedAtFirst ? hop : visits);
+    db.root(isLimitedAtFirst ? "REVOKE " + denial + "FROM bo" : denial + "TO bo");
+    db.cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(open.run(isLimitedAtFirst ? visits : hop)).doesNotContainPattern("^[A-Z]");
+    db.with(SERIALIZABLE, "root", VISIT);
+
+    assertThat(open.commit()).startsWith("CONFLICT");
+  }
+
+  @Test
+  void itGetsItsTurnAtABusyRow() {
+    declare();
+    String change = "MATCH (p:Patient {id: 1})-[:MET]->({id: 2}) SET p.n = coalesce(p.n, 0) + ";
+    db.root(change + 0);
+
+    for (int debit = 0; debit < 3; debit++) {
+      CompletableFuture<String> outcome = start(1, "ana", change + -1);
+      runBeside(change + 1, outcome, Duration.ofSeconds(2));
+      assertThat(outcome).isCompletedWithValue("");
+    }
+  }
+
   @Test
   void norDoesAHiddenWriteAtAnyMomentOfItsCommit() {
     declare();
@@ -156,31 +187,45 @@ final class HiddenConflictTest {
   @Tag("known-issue")
   void norDoHiddenWritesThatNeverPause() {
     declare();
-    CalmCluster cluster = db.cluster;
+    String hidden = "CREATE (:Patient:Sealed {id: randomUUID(), illness: 'mumps'})";
     CompletableFuture<String> commit = writerAfter(SOUGHT).startCommit();
-    for (int id = 10; !commit.isDone(); id++) {
-      db.with(
-          SERIALIZABLE, "root", "MATCH (p:Patient {id: 3}) SET p.illness = 'mumps', p.ssn = " + id);
-    }
+    runBeside(hidden, commit, Duration.ofSeconds(1));
+    boolean hasStarved = !commit.isDone();
 
-    assertThat(cluster.await(commit)).matches("ok|CONFLICT.*");
-    assumeTrue(cluster.await(commit).equals("ok"), "Known issue: it starves");
+    assertThat(db.cluster.await(commit)).isEqualTo("ok");
+    assumeTrue(!hasStarved, "Known issue: it waits for a pause");
+  }
+
+  /** Keeps a few copies of a write under way until an outcome has come, for so long at most. */
+  private void runBeside(String write, CompletableFuture<String> outcome, Duration most) {
+    Duration step = Duration.ofNanos(300_000);
+    List<CompletableFuture<String>> rivals = new ArrayList<>();
+    for (long left = most.dividedBy(step); left > 0 && !outcome.isDone(); left--) {
+      rivals.removeIf(CompletableFuture::isDone);
+      if (rivals.size() < 4) {
+        rivals.add(start(0, "root", write));
+      }
+      db.cluster.simulation.runFor(step);
+    }
   }
 
   private String commitBeside(OpenTransaction open, String write, int writeDelayMicros) {
     CalmCluster cluster = db.cluster;
     CompletableFuture<String> commit = writeDelayMicros > 0 ? open.startCommit() : null;
     cluster.simulation.runFor(Duration.ofNanos(1_000L * Math.max(0, writeDelayMicros)));
-    CompletableFuture<String> rival =
-        cluster.start(
-            0,
-            cluster.identityOf("root"),
-            options(),
-            one -> CalmCluster.autoCommit(one, write, Map.of()));
+    CompletableFuture<String> rival = start(0, "root", write);
     cluster.simulation.runFor(Duration.ofNanos(1_000L * Math.max(0, -writeDelayMicros)));
     String outcome = cluster.await(commit == null ? open.startCommit() : commit);
     cluster.await(rival);
     return outcome;
+  }
+
+  private CompletableFuture<String> start(int proxy, String user, String statement) {
+    return db.cluster.start(
+        proxy,
+        db.cluster.identityOf(user),
+        options(),
+        one -> CalmCluster.autoCommit(one, statement, Map.of()));
   }
 
   private void declare() {
@@ -203,8 +248,12 @@ final class HiddenConflictTest {
    * sees.
    */
   private OpenTransaction writerAfter(String read) {
+    return writerAfter("ana", read);
+  }
+
+  private OpenTransaction writerAfter(String user, String read) {
     CalmCluster cluster = db.cluster;
-    OpenTransaction open = new OpenTransaction(cluster, 1, cluster.identityOf("ana"), options());
+    OpenTransaction open = new OpenTransaction(cluster, 1, cluster.identityOf(user), options());
     open.run("RETURN datetime.realtime()");
     cluster.simulation.runFor(Duration.ofMillis(2));
     assertThat(open.run(read)).doesNotContainPattern("^[A-Z]");
