@@ -23,7 +23,9 @@ Neo4j 5.26 has no one answer: its plans gave other rows than the rule below to 6
 | Just what Neo4j does | Lost. It drops an `OPTIONAL MATCH` under `DISTINCT`, and a sort after a write lets a `LIMIT` spare that write's rows |
 | Every row of its clause, but a `LIMIT` or an `EXISTS` may end the reading before any write | Chosen. A row that is never read shows nowhere and changes nothing |
 
-Neo4j also tests a guard that needs only earlier variables on each row that enters a `MATCH`, even one with no match. `EntryGuards` does that.
+Neo4j also tests a guard that needs only earlier variables on each row that enters a `MATCH`, even one with no match. `EntryGuards` does that
+where such a row still has an effect. At first it did so for every `MATCH`, which refused `MATCH (a) MATCH (a)-->(:User {id: $me}) WHERE guard`
+for the vertices of others.
 
 **A wrong start.** Traits were first noted as each expression was compiled. But a clause with dynamic labels is compiled in another plan, and a
 path's steps are added long after their terms. Taking the traits from the clause's text leaves nothing to forget.

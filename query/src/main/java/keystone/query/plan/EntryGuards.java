@@ -9,14 +9,17 @@ import keystone.cypher.function.Traits;
 
 /**
  * The guards of a MATCH that need only what earlier clauses have bound. If the pattern goes on from
- * one of their vertices, Neo4j tests those on each row that enters, even one that has no match.
+ * one of their vertices, and the MATCH is optional, starts a subquery or follows a write, then a
+ * row with no match still has an effect. So, as in Neo4j, those guards test each row that enters.
  * Every guard is also tested on whole matches, after the other terms.
  */
 final class EntryGuards {
   private EntryGuards() {}
 
   static void plan(Builder builder, Clause.Match match) {
-    if (!Mentions.of(match).traits.has(Traits.GUARDS)) {
+    boolean rowsCount =
+        builder.pipeline.steps().isEmpty() || builder.pipeline.duties().hasWritten();
+    if (!rowsCount || !Mentions.of(match).traits.has(Traits.GUARDS)) {
       return;
     }
 

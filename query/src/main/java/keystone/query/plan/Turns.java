@@ -164,10 +164,11 @@ final class Turns {
     List<Expression> early = new ArrayList<>();
     List<Expression> late = new ArrayList<>();
     for (Expression term : Expressions.conjuncts(match.where())) {
-      boolean waits = lastToDisturb(effects().add(term)) != null && !findsItsVertex(term, match);
-      (waits ? late : early).add(term);
+      (lastToDisturb(effects().add(term)) == null ? early : late).add(term);
     }
-    if (late.isEmpty() || !match.patterns().stream().allMatch(path -> path.selector().keepsAll())) {
+    if (late.isEmpty()
+        || (early.isEmpty() && late.stream().allMatch(term -> findsItsVertex(term, match)))
+        || !match.patterns().stream().allMatch(path -> path.selector().keepsAll())) {
       add(match, effects().addAll(List.of(match)));
       return;
     }
@@ -188,12 +189,13 @@ final class Turns {
     }
   }
 
-  /** Whether it tests only the one vertex of a MATCH, which an index may then find. */
+  /** Whether it tests only the one vertex of a MATCH, which its pattern does not find. */
   private boolean findsItsVertex(Expression term, Clause.Match match) {
     PathPattern first = match.patterns().getFirst();
     String node = first.nodes().getFirst().variable();
     return match.patterns().size() == 1
         && first.links().isEmpty()
+        && first.nodes().getFirst().properties() == null
         && Mentions.of(term).variables.stream()
             .allMatch(
                 name -> name.equals(node) || builder.context.isData(new Expression.Variable(name)));
