@@ -46,7 +46,7 @@ public final class Follower implements AutoCloseable {
   private final Progress progress;
   private final FollowerStanding standing;
   private final ArchiveLane archive = new ArchiveLane();
-  private final CheckpointLane checkpoints = new CheckpointLane();
+  private final CheckpointLane checkpoints;
   private volatile @Nullable RuntimeException end;
 
   /**
@@ -63,6 +63,7 @@ public final class Follower implements AutoCloseable {
     this.buckets = buckets;
     this.progress = progress;
     history = new FollowedHistory(cluster);
+    checkpoints = new CheckpointLane(new CopyAudit(cluster.loop(), progress));
     standing = new FollowerStanding(cluster, history, buckets.address(), progress);
   }
 
@@ -223,7 +224,7 @@ public final class Follower implements AutoCloseable {
     /** Starts again from what the copy has, if it has been put back or has lost an object. */
     void requireStillThere(BlobInfo written) {
       if (!bucket().holds(written)) {
-        standing.doubt(written.name());
+        standing.doubt("the copy has lost " + written.name() + ".");
         close();
       }
     }
@@ -239,6 +240,7 @@ public final class Follower implements AutoCloseable {
 
   private final class ArchiveLane extends Worker {
     private @Nullable ArchiveCopy copy;
+    private int doubtsAtResume;
 
     ArchiveLane() {
       super(Lane.ARCHIVE);
@@ -246,6 +248,7 @@ public final class Follower implements AutoCloseable {
 
     ArchiveCopy resume(FollowerBucket bucket) {
       if (copy == null) {
+        doubtsAtResume = standing.doubts();
         ArchiveCopy found = new ArchiveCopy(bucket, workers(Progress.SILENT));
         found.requireSame(history);
         copy = found;
@@ -257,6 +260,10 @@ public final class Follower implements AutoCloseable {
     @Override
     void work(HistoryReply now) {
       HistoryState.Archive kept = now.state().archive();
+
+      if (doubtsAtResume < standing.doubts()) {
+        close();
+      }
       resume(bucket()).lastHeader(kept).ifPresent(this::requireStillThere);
       ArchiveCopy epochs = resume(bucket());
       long base = standing.base();
@@ -303,9 +310,13 @@ public final class Follower implements AutoCloseable {
     private List<Checkpoint> copied = List.of();
     private List<Checkpoint> prunedFor = List.of();
     private @Nullable BlobInfo base;
+    private int doubtsAtCopy;
+    private boolean hasFailedAudit;
+    private final CopyAudit audit;
 
-    CheckpointLane() {
+    CheckpointLane(CopyAudit audit) {
       super(Lane.CHECKPOINTS);
+      this.audit = audit;
     }
 
     @Override
@@ -318,11 +329,13 @@ public final class Follower implements AutoCloseable {
       if (base != null && offered.equals(copied)) {
         requireStillThere(base);
       }
-      if (!offered.equals(copied) || standing.base() == 0) {
+      int doubts = standing.doubts();
+      if (!offered.equals(copied) || doubtsAtCopy < doubts) {
         base =
             new CheckpointCopy(history, bucket(), workers(progress), progress)
                 .run(state, standing::based);
         copied = offered;
+        doubtsAtCopy = doubts;
       }
       long start = state.archive().start();
       // Until then the other lane may yet upload what ends before the start.
@@ -335,6 +348,19 @@ public final class Follower implements AutoCloseable {
       } else if (offered.containsAll(prunedFor)) {
         prunedFor = offered;
       }
+      try {
+        audit.runIfDue(bucket());
+      } catch (CopyAudit.Unrestorable e) {
+        standing.doubt(String.valueOf(e.getMessage()));
+        // At first the other lane gets its turn to fill a gap.
+        if (hasFailedAudit) {
+          throw e;
+        }
+        hasFailedAudit = true;
+        return;
+      }
+      hasFailedAudit = false;
+      standing.settled(doubts);
     }
   }
 }

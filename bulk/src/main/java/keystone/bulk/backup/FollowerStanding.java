@@ -29,7 +29,8 @@ final class FollowerStanding {
   private long archived;
   private long base;
   private long swept;
-  private boolean isInDoubt;
+  private int doubts;
+  private int settledDoubts;
   private boolean isLost;
   private BucketResidue residue = BucketResidue.NONE;
   private @Nullable FollowerReport told;
@@ -67,16 +68,23 @@ final class FollowerStanding {
 
   synchronized void based(long version) {
     base = version;
-    isInDoubt = false;
   }
 
-  /** The copy has lost something, so it counts for nothing until its checkpoint has been found. */
-  synchronized void doubt(String lacking) {
-    progress.note("The copy has lost " + lacking + ", so it is checked and made whole again.");
-    isInDoubt = true;
+  /** The copy has lost something, so it counts for nothing until it has been looked through. */
+  synchronized void doubt(String reason) {
+    progress.note("Starting again from what the copy has, since " + reason);
+    doubts++;
     archived = 0;
-    base = 0;
     swept = 0;
+  }
+
+  /** How often that has happened. Each time, both lanes start again from what the copy has. */
+  synchronized int doubts() {
+    return doubts;
+  }
+
+  synchronized void settled(int count) {
+    settledDoubts = count;
   }
 
   /** Has the directory count the copy, if it knows of it, as empty and unpruned from now on. */
@@ -131,7 +139,7 @@ final class FollowerStanding {
     FollowerReport own =
         new FollowerReport(
             bucket,
-            isInDoubt ? 0 : Math.max(archived, base),
+            settledDoubts < doubts ? 0 : Math.max(archived, base),
             swept,
             residue,
             troubles.values().stream().findFirst().orElse(""));

@@ -72,8 +72,8 @@ public final class HistoryRestore implements AutoCloseable {
    */
   public RestorePoint check() {
     RestorePoint point = find(0);
-    points.requireChanges(point);
-    readThroughIfBackup(point);
+    points.readThrough(points.requireChanges(point));
+    points.readThrough(point.checkpoint().objectSizes());
     return point;
   }
 
@@ -295,7 +295,7 @@ public final class HistoryRestore implements AutoCloseable {
   private void readThroughIfBackup(RestorePoint point) {
     if (point.checkpoint().isBackup()
         && !Copies.await(Markers.hasRunOn(source, point.layout().clusterId()))) {
-      points.readThrough(point);
+      points.readThrough(point.checkpoint().objectSizes());
     }
   }
 

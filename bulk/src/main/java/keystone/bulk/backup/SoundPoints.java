@@ -129,8 +129,11 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
     progress.note("Starting from an earlier checkpoint, since " + reason + ".");
   }
 
-  /** Throws unless the changes since the checkpoint are sound, and what they attach is there. */
-  void requireChanges(RestorePoint point) {
+  /**
+   * Throws unless the changes since the checkpoint are sound, and what they attach is there.
+   * Returns the sizes of that.
+   */
+  Map<String, Long> requireChanges(RestorePoint point) {
     Map<String, Long> attached = new ConcurrentHashMap<>();
     List<ChangeFileRef> files = point.files();
     new Workers(Copies.WORKERS, progress)
@@ -151,6 +154,7 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
         .ifPresent(name -> {
           throw new BulkException("the bucket lacks the imported object " + name + ".");
         });
+    return attached;
   }
 
   /** Checks a file of changes, and returns the sizes of the objects that its commits attach. */
@@ -170,10 +174,9 @@ record SoundPoints(BlobStore source, Loop loop, Progress progress) {
     return attached;
   }
 
-  /** Throws unless every page of the checkpoint's objects is sound. */
-  void readThrough(RestorePoint point) {
-    List<Map.Entry<String, Long>> objects =
-        List.copyOf(point.checkpoint().objectSizes().entrySet());
+  /** Throws unless every page of some objects is sound. */
+  void readThrough(Map<String, Long> sizes) {
+    List<Map.Entry<String, Long>> objects = List.copyOf(sizes.entrySet());
     try (Passage passage = new Passage()) {
       new Workers(Copies.WORKERS, progress)
           .forEach(

@@ -129,7 +129,7 @@ final class AdminService {
         stalledJobs.get(),
         levelSupport(0),
         settings.status(),
-        archiveLag.followers());
+        archiveLag.followers(state::behindSinceMillis));
   }
 
   /** Returns why the command is refused, or nothing. */

@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.FollowerStatus;
@@ -17,11 +19,12 @@ import keystone.wire.history.HistoryBounds;
  */
 public final class ArchiveLag {
   private record Copy(FollowerReport report, Backlog uncopied, Backlog unpruned) {
-    FollowerStatus status() {
+    FollowerStatus status(long loggedLagMillis) {
+      long timedMillis = Math.ceilDiv(uncopied.age().toNanos(), 1_000_000);
       return new FollowerStatus(
           report.bucket(),
           report.through() > 0,
-          Math.ceilDiv(uncopied.age().toNanos(), 1_000_000),
+          timedMillis == 0 ? 0 : Math.max(timedMillis, loggedLagMillis),
           unpruned.age().toMillis(),
           report.trouble());
     }
@@ -69,8 +72,13 @@ public final class ArchiveLag {
     }
   }
 
-  List<FollowerStatus> followers() {
-    return copies.values().stream().map(Copy::status).toList();
+  /** Takes the log's dates, which reach back to before this member began to time a copy. */
+  List<FollowerStatus> followers(Function<FollowerReport, OptionalLong> behindSinceMillis) {
+    long nowMillis = loop.epochMillis();
+    return copies.values().stream()
+        .map(
+            copy -> copy.status(nowMillis - behindSinceMillis.apply(copy.report).orElse(nowMillis)))
+        .toList();
   }
 
   /** For how long this member has known of the oldest change that the archive lacks. */

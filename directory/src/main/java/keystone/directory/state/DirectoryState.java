@@ -3,6 +3,7 @@ package keystone.directory.state;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CutoffLog;
@@ -26,6 +27,7 @@ import keystone.wire.directory.Slowness;
 import keystone.wire.directory.UploadBarrier;
 import keystone.wire.history.FollowerReport;
 import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryState;
 import keystone.wire.history.Lineage;
 import keystone.wire.history.RebuiltCopy;
 
@@ -133,6 +135,14 @@ public final class DirectoryState {
 
   public List<FollowerReport> followers() {
     return followers.reports();
+  }
+
+  /** The time of day since which a copy has lacked something that the archive has, if it does. */
+  public OptionalLong behindSinceMillis(FollowerReport copy) {
+    HistoryState kept = history.state();
+    return copy.through() < kept.archive().frontier()
+        ? OptionalLong.of(followers.dateAfter(copy.through(), kept.checkpoints()))
+        : OptionalLong.empty();
   }
 
   /** Those that the change feed's next epoch needs (D8). */
@@ -363,7 +373,15 @@ public final class DirectoryState {
         reinstate(rebuilt);
       }
       case HistoryCommand.Release() when has(Level.SECOND) -> history.beginErasure(version);
-      case HistoryCommand.Follow(FollowerReport report, _) -> followers.hear(report);
+      case HistoryCommand.Follow(FollowerReport report, _) -> {
+        followers.hear(report);
+        if (report.through() == 0) {
+          followers.date(0, change.timeMillis());
+        }
+      }
+      case HistoryCommand.Advance advance
+          when advance.after() == history.state().archive().frontier() ->
+          followers.date(advance.after(), change.timeMillis());
       case HistoryCommand.Unfollow(String bucket) -> followers.forget(bucket);
       default -> {}
     }

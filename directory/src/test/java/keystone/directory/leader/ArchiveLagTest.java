@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import keystone.simkit.Simulation;
+import keystone.wire.directory.FollowerStatus;
 import keystone.wire.history.FollowerReport;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.Test;
@@ -31,16 +33,16 @@ final class ArchiveLagTest {
       lag.followCopies(List.of(reportOf(Math.min(second, 6))), 1, second);
       simulation.runFor(Duration.ofSeconds(1));
     }
-    assertThat(lag.followers().getFirst().describe())
+    assertThat(followers().getFirst().describe())
         .isEqualTo("The copy in far lacks the writes of the last 4.0 s.");
 
     lag.followCopies(List.of(reportOf(10)), 8, 10);
     simulation.runFor(Duration.ofMinutes(2));
-    assertThat(lag.followers().getFirst().describe())
+    assertThat(followers().getFirst().describe())
         .contains("has every write", "due for pruning for 2 min");
 
     lag.followCopies(List.of(), 8, 10);
-    assertThat(lag.followers()).isEmpty();
+    assertThat(followers()).isEmpty();
   }
 
   @Test
@@ -54,11 +56,14 @@ final class ArchiveLagTest {
     for (int through = 1; through < seconds; through++) {
       lag.followCopies(List.of(reportOf(through)), 1, seconds);
       long lacks = (seconds - through) * 1000L;
-      assertThat(lag.followers().getFirst().lagMillis())
-          .isBetween(lacks, lacks + seconds * 1000L / 64);
+      assertThat(followers().getFirst().lagMillis()).isBetween(lacks, lacks + seconds * 1000L / 64);
     }
     lag.followCopies(List.of(reportOf(seconds)), 1, seconds);
-    assertThat(lag.followers().getFirst().lagMillis()).isZero();
+    assertThat(followers().getFirst().lagMillis()).isZero();
+  }
+
+  private List<FollowerStatus> followers() {
+    return lag.followers(_ -> OptionalLong.empty());
   }
 
   private static FollowerReport reportOf(long through) {

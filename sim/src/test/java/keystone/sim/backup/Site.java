@@ -270,6 +270,14 @@ final class Site {
     };
   }
 
+  /** All at once, so that none has timed anything. */
+  void restartMembers() {
+    cluster.membersFromLeader().forEach(Machine::kill);
+    estate.runFor(Duration.ofSeconds(1));
+    cluster.machines().forEach(Machine::start);
+    until(this::isWhole);
+  }
+
   void order(AdminCommand command) {
     cluster.order(command);
   }

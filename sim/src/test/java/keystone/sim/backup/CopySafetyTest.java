@@ -1,0 +1,133 @@
+package keystone.sim.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import keystone.blob.BlobInfo;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.Priority;
+import keystone.bulk.BulkException;
+import keystone.bulk.Progress;
+import keystone.bulk.backup.Follower;
+import keystone.bulk.backup.HistoryRestore;
+import keystone.bulk.backup.PointChoice;
+import keystone.model.io.Level;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A copy looks no safer than it is (K19, K21). */
+@Timeout(600)
+@Execution(ExecutionMode.CONCURRENT)
+final class CopySafetyTest {
+  private final Estate estate = new Estate();
+  private final MemoryBlobStore copy = new MemoryBlobStore(Runnable::run);
+
+  @ParameterizedTest
+  @CsvSource({".seg,true", ".seg,false", "/changes/,true", "/changes/,false", "/epochs/,false"})
+  void whatIsDamagedOrDeletedFailsTheCheckUntilTheFollowerHasMendedIt(String kind, boolean damage) {
+    Site site = newSite(Level.FOURTH);
+    write(site, 1);
+    site.renewHistory();
+    Follower follower = site.newFollower(site.bucket, copy, Progress.SILENT);
+    run(follower::start);
+    write(site, 1);
+    run(follower::catchUp);
+    List<BlobInfo> victims =
+        copy.list("").join().stream().filter(object -> object.name().contains(kind)).toList();
+    write(site, 1);
+    run(follower::catchUp);
+    long latest = check();
+
+    victims.forEach(damage ? this::damage : object -> copy.delete(object.name()).join());
+    assertThatThrownBy(this::check).isInstanceOf(BulkException.class);
+    estate.runFor(Duration.ofSeconds(30));
+    run(follower::catchUp);
+
+    assertThat(check()).isEqualTo(latest);
+    assertThat(site.followers().getFirst().restorable()).isTrue();
+  }
+
+  /** With many writes, the members start from a snapshot. Level 3 then has only checkpoints. */
+  @ParameterizedTest
+  @EnumSource(names = {"THIRD", "FOURTH"})
+  void aRestartOfTheMembersDoesNotResetADeadFollowersLag(Level level) {
+    Site site = newSite(level);
+    estate.runFor(Duration.ofSeconds(20));
+    write(site, 1);
+    site.follow(copy);
+    Instant first = site.now();
+    write(site, 250);
+    estate.runFor(Duration.ofSeconds(20));
+
+    site.restartMembers();
+
+    long ageMillis = Duration.between(first, site.now()).toMillis();
+    assertThat(site.followers().getFirst().lagMillis())
+        .isBetween(ageMillis - 2_000, ageMillis + (level == Level.THIRD ? 30_000 : 2_000));
+  }
+
+  @Test
+  void aNewCopyLacksAllThatFollowsItsCheckpoint() {
+    Site site = newSite(Level.FOURTH);
+    write(site, 1);
+    estate.runFor(Duration.ofSeconds(30));
+
+    assertThatThrownBy(() -> site.follow(Interruptions.fatalAt(copy, "history/epochs/.*")))
+        .hasMessage("killed");
+
+    assertThat(site.followers().getFirst().lagMillis()).isGreaterThan(30_000);
+  }
+
+  @Test
+  void theIdleTimeAfterACheckpointIsNoLag() {
+    Site site = newSite(Level.FOURTH);
+    write(site, 1);
+    site.renewHistory();
+    site.follow(copy);
+    estate.runFor(Duration.ofSeconds(30));
+
+    write(site, 1);
+
+    assertThat(site.followers().getFirst().lagMillis()).isBetween(2_000L, 4_000L);
+  }
+
+  private Site newSite(Level level) {
+    return Site.ofLevel(level, estate, 1, new MemoryBlobStore(Runnable::run));
+  }
+
+  private void write(Site site, int count) {
+    for (int each = 0; each < count; each++) {
+      site.run("CREATE (:Person)");
+    }
+    estate.runFor(Duration.ofSeconds(2));
+  }
+
+  private void damage(BlobInfo object) {
+    byte[] bytes = Stored.contents(copy, object);
+    bytes[bytes.length / 2] ^= 1;
+    copy.put(object.name(), ByteBuffer.wrap(bytes), Priority.DURABILITY).join();
+  }
+
+  private void run(Runnable command) {
+    estate.command(() -> {
+      command.run();
+      return true;
+    });
+  }
+
+  private long check() {
+    try (HistoryRestore restore =
+        new HistoryRestore(copy, new PointChoice(Instant.MAX, null, null), Progress.SILENT)) {
+      return restore.check().version();
+    }
+  }
+}
