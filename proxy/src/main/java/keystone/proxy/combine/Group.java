@@ -30,7 +30,6 @@ import keystone.proxy.locks.LockEscalation;
 import keystone.proxy.retry.Conflict;
 import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.RetryPolicy.Retry;
-import keystone.proxy.retry.RetryReason;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.system.SystemCaller;
 import keystone.proxy.waiting.Lifeline;
@@ -254,13 +253,9 @@ final class Group {
   /** Nothing waits between the last look at the members and the point of no return. */
   private long publish() {
     requireAllPresent();
-    members.forEach(member -> member.lifeline.setPastNoReturn(true));
-    try {
-      return requireNonNull(locks.pending().claim()).publish();
-    } catch (RetryReason aborted) {
-      members.forEach(member -> member.lifeline.resume());
-      throw aborted;
-    }
+    return Lifeline.decidingFor(
+        members.stream().map(member -> member.lifeline).toList(),
+        () -> requireNonNull(locks.pending().claim()).publish());
   }
 
   /** Later members have built on the writes of one that has left, so they all run again. */

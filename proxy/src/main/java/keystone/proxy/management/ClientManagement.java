@@ -72,7 +72,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   @Override
   public boolean changeSchema(SchemaCommand command) {
     new SchemaRights(rights(), attempt).require(command);
-    try (Administration administration = services.administer()) {
+    try (Administration administration = services.administer(caller.lifeline())) {
       return new SchemaChanges(administration, attempt.draft()).add(command);
     }
   }
@@ -107,7 +107,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   public boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
     long startNanos = services.loop().nowNanos();
     boolean letGo = false;
-    try (Administration administration = services.administer()) {
+    try (Administration administration = services.administer(caller.lifeline())) {
       while (!test.test(administration.catalog())) {
         if (services.loop().nowNanos() - startNanos >= timeout.toNanos()) {
           return false;
@@ -244,7 +244,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     edit(
         call,
         draft -> {
-          try (Administration administration = services.administer()) {
+          try (Administration administration = services.administer(caller.lifeline())) {
             return plan.apply(
                 new ExpiryChanges(administration, caller.lifeline(), draft, attempt::open));
           }
@@ -266,7 +266,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   private boolean commitAtOnce(Function<CatalogDraft, CatalogEdit> plan) {
     SettingGuard guard = new SettingGuard(services.loop(), services.directory());
     for (RetryPolicy retries = new RetryPolicy(services.loop()); ; ) {
-      try (Administration administration = services.administer()) {
+      try (Administration administration = services.administer(caller.lifeline())) {
         Catalog latest = administration.catalog();
         CatalogDraft draft = new CatalogDraft(latest, administration.knownVersion(), latest);
         draft.add(plan.apply(draft));

@@ -5,6 +5,7 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.feed.ArchiveLinks;
 import keystone.proxy.locate.Refresher;
 import keystone.proxy.system.Administration;
+import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Workers;
 import keystone.query.gds.ProjectedGraphs;
 import keystone.runtime.Loop;
@@ -19,8 +20,15 @@ public record ManagementServices(
     Activity activity,
     ProjectedGraphs graphs,
     Workers hashers) {
-  /** Starts work below Cypher, which the caller closes. */
-  public Administration administer() {
+  /** Starts a statement's work below Cypher, which ends with it (W19). The caller closes it. */
+  public Administration administer(Lifeline statement) {
+    Administration work = administrations.get();
+    work.lifeline().joinAsHelper(statement);
+    return work;
+  }
+
+  /** The same for work that has no statement, or must outlive it. */
+  public Administration administerDetached() {
     return administrations.get();
   }
 }

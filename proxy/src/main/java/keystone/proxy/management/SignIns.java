@@ -56,7 +56,7 @@ public record SignIns(
     try {
       other = own.impersonating(name, services.directory().latestCatalog());
     } catch (KeystoneException _) {
-      try (Administration administration = services.administer()) {
+      try (Administration administration = services.administerDetached()) {
         other = own.impersonating(name, administration.catalog());
       } catch (KeystoneException e) {
         log.refused(own, host, e, services.loop().epochMillis());
@@ -72,7 +72,7 @@ public record SignIns(
     if ("bearer".equals(credentials.get("scheme"))
         && credentials.get("credentials") instanceof String token) {
       Catalog catalog;
-      try (Administration administration = services.administer()) {
+      try (Administration administration = services.administerDetached()) {
         catalog = administration.catalog();
       }
       if (!catalog.users().isEmpty()) {
@@ -80,7 +80,7 @@ public record SignIns(
       }
     }
     Workers hashers = queue.placeOf(host, String.valueOf(credentials.get("principal")));
-    try (Administration administration = services.administer()) {
+    try (Administration administration = services.administerDetached()) {
       // A new proxy's empty catalog does not show that there are no users, and a client that came
       // in now would have its settings judged against version 0 (C4).
       boolean hasHeard = services.directory().latestVersion() > 0;

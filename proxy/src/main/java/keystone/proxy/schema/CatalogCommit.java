@@ -84,7 +84,6 @@ public final class CatalogCommit {
     try {
       return writes.publish();
     } catch (RetryReason aborted) {
-      lifeline.resume();
       guard.renewAfter(result.get());
       throw aborted;
     }
@@ -203,10 +202,10 @@ public final class CatalogCommit {
   private CommandResult decide(SessionCommand command) {
     rights.requireKept();
     lifeline.check();
-    lifeline.setPastNoReturn(true);
-    CommandResult result = administration.tryChange(command);
+    CommandResult result = lifeline.deciding(() -> administration.tryChange(command));
     if (result.error() != null) {
       lifeline.resume();
+      lifeline.check();
     }
     return result;
   }

@@ -73,14 +73,15 @@ public record KeyRelease(
     Catalog catalog = administration.latestCatalog();
     for (; catalog.keys().contains(key); catalog = administration.latestCatalog()) {
       statement.check();
-      int started = catalog.successorOfKey(key.label()) == null ? begin(refusal) : 0;
       String told =
           "The constraint `%s` stops being the key of `%s` for good, so lookups by `%s` are slower, and ranges need an index."
               .formatted(
                   key.name(),
                   catalog.labels().name(key.label()),
                   catalog.properties().name(key.property()));
-      client.accept(told);
+      Runnable tell = () -> client.accept(told);
+      int started = catalog.successorOfKey(key.label()) == null ? begin(refusal, tell) : 0;
+      tell.run();
       if (started != 0) {
         LOG.warn("{} A statement of the user '{}' met this: {}", told, user, refusal.getMessage());
       }
@@ -91,7 +92,7 @@ public record KeyRelease(
   }
 
   /** Returns the id of the constraint to build, or 0 if another has begun it. */
-  private int begin(KeyInTheWay refusal) {
+  private int begin(KeyInTheWay refusal, Runnable ifInDoubt) {
     requireRight(refusal);
     String action = "released the key " + refusal.key().name();
     CommandResult result;
@@ -99,6 +100,7 @@ public record KeyRelease(
       result = administration.call(new UniqueCommand.ReleaseKey(refusal.key()));
     } catch (KeystoneException silence) {
       Audit.recordInDoubt(user, action);
+      ifInDoubt.run();
       throw silence;
     }
     if (result.error() == ErrorCode.OUTCOME_UNKNOWN) {

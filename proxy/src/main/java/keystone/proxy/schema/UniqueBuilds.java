@@ -116,7 +116,7 @@ public final class UniqueBuilds {
     try {
       return Math.toIntExact(sender.apply(declaration).value());
     } catch (KeystoneException e) {
-      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN || statement.isTerminated()) {
         // A declaration that got through has this session as its worker, and nobody at work.
         administration.afterCommands(() ->
             administration.latestCatalog().enforcedUniques().stream()
@@ -254,6 +254,10 @@ public final class UniqueBuilds {
       }
       return true;
     } catch (KeystoneException e) {
+      if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED) {
+        // The statement's end is no failure of the build.
+        statement.check();
+      }
       if (!e.code().isTransient() && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
         throw e;
       }

@@ -246,7 +246,7 @@ public final class Administration implements Transactor, AutoCloseable {
     return loop;
   }
 
-  /** Nothing ends it, and it has no timeout. */
+  /** Nothing ends it, unless it is joined to a statement's. */
   public Lifeline lifeline() {
     return lifeline;
   }

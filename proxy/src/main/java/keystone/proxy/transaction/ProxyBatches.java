@@ -46,7 +46,6 @@ final class ProxyBatches implements Batches {
   private final PreparedStatement.Kind kind;
   private final Runnable screenBatch;
   private final Supplier<ProxyTransaction> beginBatch;
-  private @Nullable ProxyTransaction running;
   private String lastId;
   private long committed;
 
@@ -73,13 +72,10 @@ final class ProxyBatches implements Batches {
     return parent.standAside(() -> {
       screenBatch.run();
       try (ProxyTransaction batch = beginBatch.get()) {
-        running = batch;
         lastId = batch.id();
         Summary summary = batch.runAndCommit(new Part(kind, work), Map.of(), _ -> {});
         committed += kind == PreparedStatement.Kind.READ ? 0 : 1;
         return summary.counters();
-      } finally {
-        running = null;
       }
     });
   }
@@ -121,12 +117,6 @@ final class ProxyBatches implements Batches {
           _ -> {});
     } finally {
       latest.release();
-    }
-  }
-
-  void terminate(KeystoneException reason) {
-    if (running != null) {
-      running.terminate(reason);
     }
   }
 

@@ -170,9 +170,6 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   @Override
   public void terminate(KeystoneException reason) {
     lifeline.terminate(reason);
-    if (batches != null) {
-      batches.terminate(reason);
-    }
   }
 
   @Override
@@ -358,6 +355,7 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
   private ProxyTransaction beginBatch() {
     ProxyTransaction batch =
         new ProxyTransaction(services, options, identity, attempts.client.clearance().forBatch());
+    batch.lifeline.joinAsBatch(lifeline);
     batch.attempts.meter.continueStatement();
     if (clientMemory != null) {
       batch.countMemoryWith(clientMemory);

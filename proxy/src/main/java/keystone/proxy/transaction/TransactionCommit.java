@@ -111,13 +111,13 @@ final class TransactionCommit {
     Summary whole = deletes.vertices().isEmpty() ? summary : deleteInStages(summary);
     // The client may still be given up on, but must not be told that nothing was applied.
     client.effects().note(LastingEffects.Extent.COMMIT);
-    client.lifeline().setPastNoReturn(false);
+    client.lifeline().answerCommitted();
     return whole;
   }
 
   private long publishCatalog(Attempt attempt, PendingWrites.@Nullable Claim writes) {
     CatalogDraft draft = attempt.draft();
-    try (Administration administration = client.services().administer()) {
+    try (Administration administration = client.services().administer(client.lifeline())) {
       CatalogCommit commit =
           new CatalogCommit(
               administration,
@@ -143,7 +143,7 @@ final class TransactionCommit {
   private Summary deleteInStages(Summary summary) {
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     counters.putAll(summary.counters());
-    try (Administration administration = client.services().administer()) {
+    try (Administration administration = client.services().administerDetached()) {
       administration.actFor(client.author());
       attempts
           .locks()

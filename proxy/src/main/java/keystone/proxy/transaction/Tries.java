@@ -136,7 +136,7 @@ final class Tries {
     attempts.release();
     attempts.stake().giveWay();
     meter.excuseStep();
-    try (Administration administration = client.services().administer()) {
+    try (Administration administration = client.services().administer(lifeline)) {
       new KeyRelease(administration, lifeline, client.identity(), client.clearance())
           .complete(refusal, attempts.releases::note);
     }

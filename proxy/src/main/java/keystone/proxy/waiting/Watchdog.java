@@ -48,6 +48,7 @@ public final class Watchdog {
 
   /** Call once for each lifeline. */
   public void forget(Lifeline lifeline) {
+    lifeline.leaveParent();
     Lifeline last = watched.removeLast();
     if (last != lifeline) {
       watched.set(lifeline.position, last);

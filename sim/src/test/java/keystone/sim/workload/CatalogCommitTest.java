@@ -245,8 +245,10 @@ final class CatalogCommitTest {
               transaction.commit();
               return true;
             });
-    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.simulation.runFor(Duration.ofMillis(400));
     assertThat(cluster.catalog().uniques()).hasSize(2);
+    cluster.simulation.runFor(Duration.ofMillis(600));
+    assertThat(commit).isDone();
     cluster.losesPrepares = _ -> false;
     assertThatThrownBy(() -> cluster.await(commit)).hasMessageContaining("was rolled back");
     cluster.runUntil(() -> cluster.catalog().uniques().size() == 1);
