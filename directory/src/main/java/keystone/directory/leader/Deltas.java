@@ -18,7 +18,6 @@ import keystone.model.catalog.CatalogTrail;
 import keystone.model.catalog.CatalogUpdate;
 import keystone.model.io.Level;
 import keystone.runtime.Loop;
-import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.NodeInfo;
@@ -115,10 +114,6 @@ final class Deltas {
     while (recent.size() > REMEMBERED) {
       recentSince = recent.remove().changedAt();
     }
-  }
-
-  static boolean isStillSending(Peer client) {
-    return client.isStillSending();
   }
 
   /** Whether a client that needs the whole image has to ask again later. */

@@ -52,7 +52,7 @@ final class HistoryService {
     }
     ReplicatedLog.Completion answer =
         succeeded -> {
-          if (succeeded && !Deltas.isStillSending(from)) {
+          if (succeeded && !from.isStillSending()) {
             from.send(reply(request));
           }
         };
