@@ -68,7 +68,7 @@ class LabelsTest {
   }
 
   private void aKeyNeedsItsLabelToBeUnused() throws IOException {
-    String key = "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS KEY";
+    String key = "CREATE CONSTRAINT Shop_id FOR (s:Shop) REQUIRE s.id IS KEY";
     cluster.query(key);
     assertThat(cluster.query("SHOW CONSTRAINTS WHERE name = 'Shop_id' AND NOT isKey")).hasSize(1);
     cluster.query("DROP CONSTRAINT Shop_id");

@@ -17,6 +17,10 @@ public enum ErrorCode {
   TOKEN_NAME("Neo.ClientError.Schema.TokenNameError"),
   CONSTRAINT_VIOLATED("Neo.ClientError.Schema.ConstraintValidationFailed"),
   SCHEMA_RULE_EXISTS("Neo.ClientError.Schema.EquivalentSchemaRuleAlreadyExists"),
+  CONSTRAINT_EXISTS("Neo.ClientError.Schema.ConstraintAlreadyExists"),
+  INDEX_EXISTS("Neo.ClientError.Schema.IndexAlreadyExists"),
+  CONSTRAINT_NAME_TAKEN("Neo.ClientError.Schema.ConstraintWithNameAlreadyExists"),
+  INDEX_NAME_TAKEN("Neo.ClientError.Schema.IndexWithNameAlreadyExists"),
   CONSTRAINT_CREATION_FAILED("Neo.DatabaseError.Schema.ConstraintCreationFailed"),
   CONSTRAINT_DROP_FAILED("Neo.DatabaseError.Schema.ConstraintDropFailed"),
   INDEX_DROP_FAILED("Neo.DatabaseError.Schema.IndexDropFailed"),
@@ -68,6 +72,10 @@ public enum ErrorCode {
       case TYPE -> GqlStatus.INVALID_TYPE;
       case ARGUMENT, INVALID_CURSOR, CONSTRAINT_VIOLATED, SCHEMA_RULE_EXISTS ->
           GqlStatus.INVALID_DATA;
+      case CONSTRAINT_EXISTS -> GqlStatus.CONFLICTING_CONSTRAINT;
+      case INDEX_EXISTS -> GqlStatus.EQUIVALENT_INDEX;
+      case CONSTRAINT_NAME_TAKEN -> GqlStatus.CONSTRAINT_NAME_TAKEN;
+      case INDEX_NAME_TAKEN -> GqlStatus.INDEX_NAME_TAKEN;
       case ARITHMETIC -> GqlStatus.OUT_OF_RANGE;
       case ENTITY_NOT_FOUND -> GqlStatus.ENTITY_REMOVED;
       case ACCESS_MODE -> GqlStatus.CANNOT_WRITE;

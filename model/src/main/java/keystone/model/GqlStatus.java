@@ -20,6 +20,7 @@ public enum GqlStatus {
   DURATION_FIELD_NAME("22G0I", "invalid duration field"),
   INVALID_ARGUMENT("22N38", "invalid function argument"),
   EQUIVALENT_CONSTRAINT("22N65", "equivalent constraint already exists"),
+  CONFLICTING_CONSTRAINT("22N66", "conflicting constraint already exists"),
   CONSTRAINT_NAME_TAKEN("22N67", "duplicated constraint name"),
   NO_SUCH_INDEX("22N69", "index does not exist"),
   EQUIVALENT_INDEX("22N70", "equivalent index already exists"),

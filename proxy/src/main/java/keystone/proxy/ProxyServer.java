@@ -9,11 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +94,7 @@ public final class ProxyServer implements Server, Monitored {
             new NettyNetwork(home),
             settings.directory(),
             settings.advertised(),
-            hostName() + " " + settings.listen(),
+            NetworkStack.identity() + " " + settings.listen(),
             settings.limits(),
             new Workers(planners),
             new Workers(hashers),
@@ -135,18 +131,6 @@ public final class ProxyServer implements Server, Monitored {
 
   private boolean worksAlone(int loop) {
     return activeLoops.isOnly(loop);
-  }
-
-  /** Linux tells it without a look-up, which can take seconds. */
-  private static String hostName() {
-    try {
-      Path kernels = Path.of("/proc/sys/kernel/hostname");
-      return Files.exists(kernels)
-          ? Files.readString(kernels).strip()
-          : InetAddress.getLocalHost().getHostName();
-    } catch (IOException _) {
-      return "";
-    }
   }
 
   /** Returns once it listens. Until the cluster is up, transactions wait for it. */

@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A command that changes the catalog. The graph carries it out. */
 record SchemaStatement(String redactedText, SchemaCommand command) implements PreparedStatement {
+  private static final Summary.Notice EXISTS =
+      new Summary.Notice(
+          "00NA0",
+          "IndexOrConstraintAlreadyExists",
+          "The command has no effect",
+          "Nothing was created, since an index or a constraint already has that name or that effect.");
+
   @Override
   public Kind kind() {
     return Kind.SCHEMA;
@@ -26,7 +33,10 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
     if (!graph.management().changeSchema(command)) {
-      return Summary.EMPTY;
+      return command instanceof SchemaCommand.CreateConstraint
+              || command instanceof SchemaCommand.CreateIndex
+          ? new Summary(Map.of(), null, null, List.of(), EXISTS)
+          : Summary.EMPTY;
     }
     Counter counter =
         switch (command) {
@@ -40,7 +50,7 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
   }
 
   /** IS UNIQUE did not ask for a key. */
-  private @Nullable String noticeOfKey(Catalog catalog) {
+  private Summary.@Nullable Notice noticeOfKey(Catalog catalog) {
     if (!(command instanceof SchemaCommand.CreateConstraint made)
         || !made.mayBeKey()
         || made.type().requiresValues()) {
@@ -51,12 +61,15 @@ record SchemaStatement(String redactedText, SchemaCommand command) implements Pr
     if (key == null || key.property() != catalog.properties().token(property)) {
       return null;
     }
-    return !key.yieldsToWrites()
-        ? ("`%s` is now the key of `%s`: every such node must have it, as an integer or a string, and cannot change it."
-                + " To make it only unique, drop the constraint and create it with OPTIONS {key: false}.")
-            .formatted(property, made.label())
-        : ("`%s` is now the key of `%s`, and so is part of each such node's id. The first write that changes it or leaves it out"
-                + " waits until the label has been rebuilt without a key. Say IS KEY to refuse such writes, or OPTIONS {key: false} to have no key.")
-            .formatted(property, made.label());
+    String text =
+        !key.yieldsToWrites()
+            ? ("`%s` is now the key of `%s`: every such node must have it, as an integer or a string, and cannot change it."
+                    + " To make it only unique, drop the constraint and create it with OPTIONS {key: false}.")
+                .formatted(property, made.label())
+            : ("`%s` is now the key of `%s`, and so is part of each such node's id. The first write that changes it or leaves it out"
+                    + " waits until the label has been rebuilt without a key. Say IS KEY to refuse such writes, or OPTIONS {key: false} to have no key.")
+                .formatted(property, made.label());
+    return new Summary.Notice(
+        "03000", "UniqueConstraintIsKey", "The constraint is its label's key", text);
   }
 }

@@ -32,7 +32,7 @@ class ImportExportTest {
   void anExportReadsBackToTheSameGraph(@TempDir Path folder) throws IOException {
     cluster.query("MATCH (n) DETACH DELETE n");
     cluster.query("CREATE CONSTRAINT FOR (n:`Odd, (label)`) REQUIRE n.`a:b` IS UNIQUE");
-    cluster.query("CREATE CONSTRAINT FOR (n:Empty) REQUIRE n.id IS UNIQUE");
+    cluster.query("CREATE CONSTRAINT Empty_id FOR (n:Empty) REQUIRE n.id IS UNIQUE");
     cluster.query(
         """
         CREATE (a:`Odd, (label)` {`a:b`: 7, mixed: 1, text: '', lines: $lines, bytes: $bytes}),

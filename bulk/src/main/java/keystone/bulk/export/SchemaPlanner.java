@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.export.ExportedSchema.Rule;
@@ -71,6 +73,7 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
         new Plan(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     Set<String> taken = ClusterImportTarget.takenNames(catalog);
     schema.constraints().forEach(each -> add(each, catalog, taken, plan));
+    schema.keys().forEach(each -> add(each, catalog, taken, plan));
     schema.rules().forEach(each -> add(each, catalog, taken, plan));
     schema.times().forEach(each -> add(each, catalog, plan));
     return plan;
@@ -90,30 +93,84 @@ record SchemaPlanner(ExportedSchema schema, UnaryOperator<String> renaming) {
     int subject =
         (type.onEdges() ? catalog.types() : catalog.labels()).token(exported.labelOrType());
     List<Integer> properties = tokensOf(exported.properties(), catalog);
-    Optional<String> equal =
+    if (plan.constraints.stream()
+        .anyMatch(each ->
+            each.type().equals(type)
+                && each.label() == subject
+                && each.properties().equals(properties))) {
+      // As a part of a key.
+      return;
+    }
+    Optional<Unique> like =
         catalog.declaredUniques().stream()
             .filter(each -> each.isLike(type, subject, properties))
-            .map(Unique::name)
             .findAny();
-    String name = nameFor(exported.name(), equal, taken, plan);
-    if (equal.isEmpty()) {
+    String name = nameFor(exported.name(), like.map(Unique::name), taken, plan);
+    if (like.isEmpty()) {
       plan.constraints.add(new UniqueCommand.DeclareUnique(name, type, subject, properties, true));
+    } else if (!like.get().type().valueTypes().equals(type.valueTypes())) {
+      throw conflict(exported.name(), name);
+    } else if (type.requiresValues() && !like.get().type().requiresValues()) {
+      addPresence(exported, catalog, taken, plan);
     }
+  }
+
+  /** The load declares it, unless the cluster has a constraint in its place. */
+  private void add(ExportedSchema.Key exported, Catalog catalog, Set<String> taken, Plan plan) {
+    int label = catalog.labels().token(exported.label());
+    List<String> names = List.of(exported.property());
+    ConstraintType type = new ConstraintType(ConstraintType.Kind.KEY, false, List.of());
+    if (exported.origin() == Catalog.Key.Origin.IS_KEY
+        && Stream.concat(
+                catalog.keys().stream().map(Unique::of), catalog.declaredUniques().stream())
+            .anyMatch(each ->
+                each.isLike(type, label, tokensOf(names, catalog))
+                    && !each.type().requiresValues())) {
+      addPresence(
+          new ExportedSchema.Constraint(exported.name(), type, exported.label(), names),
+          catalog,
+          taken,
+          plan);
+    }
+  }
+
+  /** Adds what an IS KEY has beyond the cluster's IS UNIQUE. */
+  private void addPresence(
+      ExportedSchema.Constraint key, Catalog catalog, Set<String> taken, Plan plan) {
+    ConstraintType present =
+        new ConstraintType(ConstraintType.Kind.EXISTENCE, key.type().onEdges(), List.of());
+    for (String property : key.properties()) {
+      ExportedSchema.Constraint part =
+          new ExportedSchema.Constraint(
+              key.name() + "_" + property, present, key.labelOrType(), List.of(property));
+      add(part, catalog, taken, plan);
+    }
+    plan.notes.add(
+        "The cluster has IS UNIQUE where the export's %s has IS KEY, so IS NOT NULL stands for the rest."
+            .formatted(key.name()));
+  }
+
+  private static BulkException conflict(String exported, String own) {
+    return new BulkException(
+        "the export's %s differs from the cluster's %s, on the same properties. Drop that, or pass --skip-schema to load the rows alone."
+            .formatted(exported, own));
   }
 
   private void add(Rule exported, Catalog catalog, Set<String> taken, Plan plan) {
     boolean onEdges = exported.kind().isOnEdges();
     List<Integer> properties = tokensOf(exported.properties(), catalog);
-    Optional<String> equal =
+    Optional<Index> like =
         catalog.declaredIndexes().stream()
             .filter(each ->
                 each.isLike(exported.type().kind(), onEdges, properties)
                     && Set.copyOf(catalog.subjectsOf(each))
                         .equals(Set.copyOf(exported.labelsOrTypes())))
-            .map(Index::name)
             .findAny();
-    String name = nameFor(exported.name(), equal, taken, plan);
-    if (equal.isEmpty()) {
+    String name = nameFor(exported.name(), like.map(Index::name), taken, plan);
+    if (like.isPresent() && !like.get().type().equals(exported.type())) {
+      throw conflict(exported.name(), name);
+    }
+    if (like.isEmpty()) {
       List<Integer> subjects =
           exported.labelsOrTypes().stream()
               .map((onEdges ? catalog.types() : catalog.labels())::token)

@@ -18,6 +18,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.value.ElementIds;
 import keystone.node.history.Rebuild;
+import keystone.proxy.records.KeyedBuilds;
 import keystone.proxy.system.Administration;
 import keystone.store.StoreSettings;
 import keystone.wire.netty.NettyLoop;
@@ -80,6 +81,7 @@ final class RebuildCommand implements Callable<Integer> {
               rebuild.apply(plan);
               return true;
             });
+        session.run(own -> new KeyedBuilds(own, own.image()).afterRebuild(plan.image().catalog()));
       }
       out.println(checkOnly ? "Nothing was changed." : "The partitions are rebuilt.");
       return 0;

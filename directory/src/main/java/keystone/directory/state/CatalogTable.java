@@ -148,7 +148,7 @@ final class CatalogTable {
   void restartAfter(HistoryCommand.Reinstate rebuilt) {
     edit(editor -> {
       editor.outdateAllWriters();
-      editor.uniques().rebuildAll(rebuilt.formerUniques(), has(Level.SECOND), () -> ++lastIndexId);
+      editor.uniques().rebuildAll(rebuilt.formerUniques(), activeLevels, () -> ++lastIndexId);
       editor.setFeed(Feed.Mode.OFF);
       editor.setFeed(catalog.feed().mode());
     });
@@ -174,7 +174,7 @@ final class CatalogTable {
     int lastGivenId = lastIndexId;
     adopt(session, backup);
     lastIndexId = Math.max(lastIndexId, lastGivenId);
-    edit(editor -> editor.uniques().renumberUnfinished(() -> ++lastIndexId));
+    edit(editor -> editor.uniques().renumberUnfinished(activeLevels, () -> ++lastIndexId));
   }
 
   void adopt(long session, Catalog backup) {

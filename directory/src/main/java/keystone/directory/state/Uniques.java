@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
+import keystone.model.io.Level;
 import keystone.wire.directory.UniqueCommand;
 
 /** The unique constraints of a catalog that is being edited. */
@@ -70,13 +72,9 @@ final class Uniques {
 
   /** It can meet no duplicates, so it needs no worker. */
   void declareSuccessor(int id, Catalog.Key key) {
-    ConstraintType type =
-        key.saysKey()
-            ? new ConstraintType(ConstraintType.Kind.KEY, false, List.of())
-            : ConstraintType.UNIQUE_VERTICES;
     var declared =
         new UniqueCommand.DeclareUnique(
-            key.name(), type, key.label(), List.of(key.property()), false);
+            key.name(), Unique.of(key).type(), key.label(), List.of(key.property()), false);
     addUnlessClosed(make(id, declared, Unique.State.BUILDING, Unique.NO_WORKER));
   }
 
@@ -230,7 +228,8 @@ final class Uniques {
    * Drops every entry that there is, or may have come back, and builds the constraints anew. Each
    * takes two places meanwhile.
    */
-  void rebuildAll(List<Unique> former, boolean isSecondLevel, IntSupplier newIds) {
+  void rebuildAll(List<Unique> former, Predicate<Level> levels, IntSupplier newIds) {
+    boolean isSecondLevel = levels.test(Level.SECOND);
     all.clear();
     Set<Integer> entryLabels = new HashSet<>();
     for (Unique unique : Stream.concat(old.uniques().stream(), former.stream()).toList()) {
@@ -244,19 +243,27 @@ final class Uniques {
           && (isSecondLevel || all.size() < Unique.MAX_COUNT)) {
         boolean hasHeld = unique.state() != Unique.State.BUILDING;
         all.add(
-            unique.anew(
+            renumbered(
+                unique,
                 newIds.getAsInt(),
                 freeEntryLabel(),
-                isSecondLevel && hasHeld ? Unique.State.RESTORING : Unique.State.BUILDING));
+                isSecondLevel && hasHeld ? Unique.State.RESTORING : Unique.State.BUILDING,
+                levels));
       }
     }
   }
 
-  void renumberUnfinished(IntSupplier newIds) {
+  void renumberUnfinished(Predicate<Level> levels, IntSupplier newIds) {
     all.replaceAll(unique ->
         unique.isComplete()
             ? unique
-            : unique.anew(newIds.getAsInt(), unique.entryLabel(), unique.state()));
+            : renumbered(unique, newIds.getAsInt(), unique.entryLabel(), unique.state(), levels));
+  }
+
+  private static Unique renumbered(
+      Unique unique, int id, int entryLabel, Unique.State state, Predicate<Level> levels) {
+    Unique anew = unique.anew(id, entryLabel, state);
+    return levels.test(Level.FOURTH) ? anew.continuing(unique) : anew;
   }
 
   void adopt(Catalog backup) {

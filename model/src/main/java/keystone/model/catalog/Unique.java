@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param entryLabel the internal label of its entries. It is reused once they have all been deleted
  * @param slices how far the build, the deletion of entries, or the check of a ready one has come
  * @param worker the session whose client waits for the build, or {@link #NO_WORKER}
+ * @param firstId its id before any rebuild at level 4 or later, by which an idempotency key knows
+ *     it
  */
 public record Unique(
     int id,
@@ -24,14 +26,17 @@ public record Unique(
     int entryLabel,
     State state,
     Slices slices,
-    long worker) {
+    long worker,
+    int firstId) {
   /** None is declared beyond this many, those being dropped included. */
   public static final int MAX_COUNT = 1_024;
 
   public static final int FIRST_ENTRY_LABEL = Catalog.FIRST_INTERNAL_LABEL + 1_024;
   public static final long NO_WORKER = 0;
 
-  private static final int FORMAT = 4;
+  /** Only one whose first id is another has the latest. */
+  private static final int FORMAT = 5;
+
   private static final State[] STATES = State.values();
 
   /** In each, an entry names a vertex that has its values. */
@@ -45,6 +50,35 @@ public record Unique(
     TENTATIVE,
     /** As BUILDING, for one that held until a rebuild. No write may take a value meanwhile (Q5). */
     RESTORING
+  }
+
+  /** One that has had no other id. */
+  public Unique(
+      int id,
+      String name,
+      ConstraintType type,
+      int label,
+      List<Integer> properties,
+      int entryLabel,
+      State state,
+      Slices slices,
+      long worker) {
+    this(id, name, type, label, properties, entryLabel, state, slices, worker, id);
+  }
+
+  /** A key as the constraint that it was declared as. It has no id and no entries. */
+  public static Unique of(Catalog.Key key) {
+    ConstraintType.Kind kind = key.saysKey() ? ConstraintType.Kind.KEY : ConstraintType.Kind.UNIQUE;
+    return new Unique(
+        0,
+        key.name(),
+        new ConstraintType(kind, false, List.of()),
+        key.label(),
+        List.of(key.property()),
+        Catalog.UNKNOWN,
+        State.READY,
+        Slices.UNTOUCHED,
+        NO_WORKER);
   }
 
   /** One that makes vertices unique. */
@@ -148,7 +182,7 @@ public record Unique(
 
   public Unique entering(State next) {
     return new Unique(
-        id, name, type, label, properties, entryLabel, next, Slices.UNTOUCHED, NO_WORKER);
+        id, name, type, label, properties, entryLabel, next, Slices.UNTOUCHED, NO_WORKER, firstId);
   }
 
   /** A new id ends all work that is under way. */
@@ -157,18 +191,27 @@ public record Unique(
         newId, name, type, label, properties, newEntryLabel, first, Slices.UNTOUCHED, NO_WORKER);
   }
 
+  /** Itself, with the first id of the one that it was made anew from. From level 4. */
+  public Unique continuing(Unique earlier) {
+    return new Unique(
+        id, name, type, label, properties, entryLabel, state, slices, worker, earlier.firstId);
+  }
+
   public Unique withSlices(Slices passed) {
-    return new Unique(id, name, type, label, properties, entryLabel, state, passed, worker);
+    return new Unique(
+        id, name, type, label, properties, entryLabel, state, passed, worker, firstId);
   }
 
   public Unique withWorker(long session) {
-    return new Unique(id, name, type, label, properties, entryLabel, state, slices, session);
+    return new Unique(
+        id, name, type, label, properties, entryLabel, state, slices, session, firstId);
   }
 
   public static Unique read(ByteReader in) {
     int format = in.readFormat("a constraint", FORMAT);
+    int id = in.readVarInt();
     return new Unique(
-        in.readVarInt(),
+        id,
         in.readString(),
         format < 4 ? ConstraintType.UNIQUE_VERTICES : ConstraintType.read(in),
         in.readVarInt(),
@@ -176,11 +219,12 @@ public record Unique(
         in.readVarInt(),
         in.readEnum(STATES),
         format < 4 ? Slices.doneBefore(in.readVarInt()) : Slices.read(in),
-        in.readVarLong());
+        in.readVarLong(),
+        format < 5 ? id : in.readVarInt());
   }
 
   public void write(ByteWriter out) {
-    out.writeByte(FORMAT);
+    out.writeByte(firstId == id ? 4 : FORMAT);
     out.writeVarInt(id);
     out.writeString(name);
     type.write(out);
@@ -190,5 +234,8 @@ public record Unique(
     out.writeEnum(state);
     slices.write(out);
     out.writeVarLong(worker);
+    if (firstId != id) {
+      out.writeVarInt(firstId);
+    }
   }
 }

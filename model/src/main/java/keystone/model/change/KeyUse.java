@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,10 @@ public record KeyUse(
 
   /** A constraint that the transaction has declared, and whose build follows the commit (U8). */
   public record Build(int id, String name) {
+    public static Build of(Unique constraint) {
+      return new Build(constraint.firstId(), constraint.name());
+    }
+
     /** Stands for every key that this build was declared under. */
     public VertexId revocation() {
       return VertexId.of(UsedKeys.LABEL, "build " + id + " " + name);

@@ -56,6 +56,11 @@ public record Identity(String user, String team, Credential credential) {
     return stored == null ? "name:" + user : idOf(stored);
   }
 
+  /** Whether it acts as a user of the catalog, who is in one team at a time. */
+  public boolean isStored() {
+    return !(credential instanceof Token) && !equals(ANONYMOUS);
+  }
+
   public static String idOf(User user) {
     return Passwords.idIn(user.passwordHash());
   }

@@ -9,8 +9,8 @@ import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client is told of names that do not exist, with Neo4j's codes, of late edges and of new and
- * released keys; or that it is not told.
+ * How a client is told of names that do not exist, with Neo4j's codes, of late edges and of what
+ * became of the schema; or that it is not told.
  *
  * @param asStatuses from Bolt 5.6 they are GQL statuses, and before that notifications
  */
@@ -79,13 +79,9 @@ public record Warnings(boolean asStatuses, Object leastSeverity, List<?> disable
                     new Warning(
                         "01000", "KeyReleasedWarning", GENERIC, "A key was released", text)),
             Stream.ofNullable(summary.notice())
-                .map(text ->
+                .map(notice ->
                     new Warning(
-                        "03000",
-                        "UniqueConstraintIsKey",
-                        SCHEMA,
-                        "The constraint is its label's key",
-                        text)))
+                        notice.status(), notice.code(), SCHEMA, notice.title(), notice.text())))
         .flatMap(some -> some)
         .filter(warning -> !warning.informs() || leastSeverity.equals(INFORMATION))
         .filter(warning -> !disabledCategories.contains(warning.category))

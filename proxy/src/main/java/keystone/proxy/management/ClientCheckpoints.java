@@ -17,6 +17,7 @@ import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.retry.WaitEnded;
+import keystone.proxy.system.Administration;
 import keystone.query.graph.Checkpoints;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
@@ -132,11 +133,13 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
     if (existing != null && !isOfThisKey(existing)) {
       throw refusal("There is already a checkpoint named '" + name + "'");
     }
-    // It would hold back the flushes that the checkpoint needs.
-    client.attempt().releaseSnapshot();
     if (existing == null) {
+      requireKeyUnused();
       begin(name, keep == null ? before.maxKeepSeconds() : keep.toSeconds(), before);
+      withdrawIfRepeated(name);
     }
+    // It holds back the flushes that the checkpoint needs.
+    client.attempt().releaseSnapshot();
     awaitReady(name);
   }
 
@@ -157,6 +160,42 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
             requireRoom(after, keepSeconds);
           }
         });
+  }
+
+  /** The transaction's snapshot may be older than its key's use, and the drop that followed. */
+  private void requireKeyUnused() {
+    IdempotencyKey key = client.caller().calls().key();
+    if (key != null) {
+      try (Administration administration =
+          client.services().administer(client.caller().lifeline())) {
+        administration.transact(graph -> {
+          key.requireUnused(graph);
+          return true;
+        });
+      }
+    }
+  }
+
+  /**
+   * The key may have been used while the take was on its way. The snapshot keeps a new checkpoint
+   * from being ready, so the call that used the key has not returned that one (W9).
+   */
+  private void withdrawIfRepeated(String name) {
+    try {
+      requireKeyUnused();
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.ALREADY_APPLIED) {
+        look()
+            .named(name)
+            .filter(taken -> isOfThisKey(taken) && !taken.isReady())
+            .ifPresent(taken ->
+                change(
+                    new HistoryCommand.Drop(taken.version(), name),
+                    "dropped the checkpoint " + name,
+                    _ -> {}));
+      }
+      throw e;
+    }
   }
 
   private void awaitReady(String name) {

@@ -20,7 +20,6 @@ import keystone.model.read.ReadSpec;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
-import keystone.wire.directory.SessionCommand;
 import keystone.wire.history.Checkpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -119,16 +118,6 @@ public final class IdempotencyKey {
     records.forEach(record -> UsedKeys.addWitnesses(record, !use.written().isEmpty(), shares));
   }
 
-  /** Frees the key, if any, that a constraint was declared under. From level 3. */
-  public static void revokeFor(KeyUse.Build failed, Transactor transactor) {
-    PropertyMap row = KeyUse.at(transactor.latestMillis()).row();
-    transactor.transact(graph -> {
-      graph.writes().putVertex(failed.revocation(), row);
-      return true;
-    });
-    var _ = transactor.call(new SessionCommand.KeepKey(failed.revocation(), row)).orThrow();
-  }
-
   /** Deletes the keys that have been kept long enough, and their revocations. */
   public static void expireAll(Transactor transactor) {
     Records.expireAll(
@@ -159,12 +148,11 @@ public final class IdempotencyKey {
       throw new Unfinished(text, "the cluster is still completing a delete in the background");
     }
     KeyUse.Build build = use.build();
-    // By its name, since a rebuild gives it a new id.
     Unique declared = build == null ? null : graph.catalog().unique(build.name());
     if (declared != null && declared.state() == Unique.State.BUILDING) {
       throw new Unfinished(text, "its constraint is still being built");
     }
-    if (declared != null && build != null && declared.id() == build.id()) {
+    if (declared != null && KeyUse.Build.of(declared).equals(build)) {
       return true;
     }
     return (build == null && use.written().isEmpty())

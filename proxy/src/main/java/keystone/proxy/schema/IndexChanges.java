@@ -6,7 +6,6 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
-import keystone.model.catalog.IndexKind;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
@@ -34,20 +33,19 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
             .toList();
     List<Integer> properties =
         create.properties().stream().map(catalog.properties()::token).toList();
-    String name = create.name() != null ? create.name() : generatedName(create);
-    try {
-      draft.add(
-          new CatalogEdit(
-              new IndexCommand.CreateIndex(
-                  name, create.type(), create.onEdges(), tokens, properties),
-              "ran " + create));
-      return true;
-    } catch (KeystoneException e) {
-      if (create.ifNotExists() && e.code() == ErrorCode.SCHEMA_RULE_EXISTS) {
-        return false;
-      }
-      throw e;
+    ExistingRules existing = ExistingRules.against(create, properties, catalog);
+    if (existing.standIn() != null) {
+      return false;
     }
+    String name =
+        existing.name(
+            RuleNames.ofIndex(
+                create.type().kind(), create.onEdges(), subject, create.properties()));
+    draft.add(
+        new CatalogEdit(
+            new IndexCommand.CreateIndex(name, create.type(), create.onEdges(), tokens, properties),
+            "ran " + create));
+    return true;
   }
 
   /** Returns false if IF EXISTS left nothing to do. */
@@ -83,20 +81,5 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
         .map(Index::id)
         .findFirst()
         .orElse(null);
-  }
-
-  /** Different for each definition, so that IF NOT EXISTS never mistakes one for another. */
-  private static String generatedName(SchemaCommand.CreateIndex create) {
-    IndexKind kind = create.type().kind();
-    String definition =
-        (kind == IndexKind.RANGE ? "" : kind.name())
-            + create.onEdges()
-            + String.join("\0", create.labelsOrTypes())
-            + create.properties();
-    return "index_%s_%s_%08x"
-        .formatted(
-            String.join("_", create.labelsOrTypes()),
-            String.join("_", create.properties()),
-            definition.hashCode());
   }
 }

@@ -1,20 +1,17 @@
 package keystone.proxy.schema;
 
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
-import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.KeyInTheWay;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.records.KeyedBuilds;
 import keystone.proxy.system.Administration;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.UniqueCommand;
@@ -46,16 +43,17 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
     int label = (onEdges ? catalog.types() : catalog.labels()).token(create.label());
     List<Integer> properties =
         create.properties().stream().map(catalog.properties()::token).toList();
-    String name = Objects.requireNonNullElse(create.name(), generatedName(create));
-    if (existsAlready(create, name, label, properties, catalog)) {
-      catalog.declaredUniques().stream()
-          .filter(unique ->
-              unique.name().equals(create.name())
-                  || unique.isLike(create.type(), label, properties))
-          .filter(unique -> !unique.isReady())
-          .forEach(unique -> draft.awaitBuild(unique.id()));
+    ExistingRules existing = ExistingRules.against(create, label, properties, catalog);
+    String standIn = existing.standIn();
+    if (standIn != null) {
+      Unique awaited = catalog.unique(standIn);
+      if (awaited != null && !awaited.isReady()) {
+        draft.awaitBuild(awaited.id());
+      }
       return false;
     }
+    String name =
+        existing.name(RuleNames.ofConstraint(create.type(), create.label(), create.properties()));
     if (create.mayBeKey()
         && catalog.key(label) == null
         && new KeyChanges(administration).isUnused(label, catalog)) {
@@ -95,7 +93,7 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
           CatalogEdit.replacing(
               committed -> Optional.ofNullable(committed.unique(drop.name())).map(Unique::id),
               draft.base(),
-              List.of(new UniqueCommand.DropUnique(unique.id(), true)),
+              List.of(dropOf(unique)),
               "ran " + drop));
     } else if (!drop.ifExists()) {
       throw new KeystoneException(
@@ -110,37 +108,12 @@ public record SchemaChanges(Administration administration, CatalogDraft draft) {
             catalog -> catalog.key(label), draft.base(), List.of(change), "ran " + command));
   }
 
-  private static boolean existsAlready(
-      SchemaCommand.CreateConstraint create,
-      String name,
-      int label,
-      List<Integer> properties,
-      Catalog catalog) {
-    boolean same =
-        (create.type().overlaps(ConstraintType.UNIQUE_VERTICES)
-                && properties.equals(List.of(catalog.keyProperty(label))))
-            || catalog.declaredUniques().stream()
-                .anyMatch(unique -> unique.isLike(create.type(), label, properties));
-    // Two generated names may be alike, as for a_b and (a, b), and that must not pass for existing.
-    boolean namesake =
-        create.name() != null && (named(catalog, name) != null || catalog.unique(name) != null);
-    if ((same || namesake) && !create.ifNotExists()) {
-      throw new KeystoneException(
-          ErrorCode.SCHEMA_RULE_EXISTS,
-          same ? GqlStatus.EQUIVALENT_CONSTRAINT : GqlStatus.CONSTRAINT_NAME_TAKEN,
-          "The constraint " + name + ", or one like it, already exists");
-    }
-    return same || namesake;
-  }
-
-  private static String generatedName(SchemaCommand.CreateConstraint create) {
-    ConstraintType type = create.type();
-    return create.label()
-        + "_"
-        + String.join("_", create.properties())
-        + (type.hasEntries() && !type.onEdges()
-            ? ""
-            : "_" + type.toString().toLowerCase(Locale.ROOT));
+  private SessionCommand dropOf(Unique unique) {
+    // The draft's own has a provisional id, and no key yet.
+    boolean hasHeld =
+        draft.base().unique(unique.id()) == null
+            || new KeyedBuilds(administration, administration.image()).settle(unique);
+    return new UniqueCommand.DropUnique(unique.id(), hasHeld);
   }
 
   private static Catalog.@Nullable Key named(Catalog catalog, String name) {

@@ -14,7 +14,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
 import keystone.model.change.KeyUse;
-import keystone.proxy.records.IdempotencyKey;
+import keystone.proxy.records.KeyedBuilds;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.CommandResult;
@@ -85,8 +85,8 @@ public final class UniqueBuilds {
       join(id);
     } catch (KeystoneException e) {
       if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
-        // No pass has done this if a user dropped the constraint.
-        IdempotencyKey.revokeFor(build, administration);
+        // It may have been ready for a moment, or be begun anew by a rebuild.
+        KeyedBuilds.revoke(build, administration);
       }
       throw e;
     } finally {

@@ -20,9 +20,7 @@ import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Slices;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
-import keystone.model.change.KeyUse;
 import keystone.model.column.VertexColumn;
-import keystone.model.io.Level;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
@@ -31,7 +29,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.records.BatchSize;
-import keystone.proxy.records.IdempotencyKey;
+import keystone.proxy.records.KeyedBuilds;
 import keystone.proxy.system.Administration;
 import keystone.query.graph.ClaimRows;
 import keystone.query.graph.EntryTable;
@@ -142,10 +140,8 @@ final class UniquePass {
   private boolean tryToDrop(KeystoneException cause) {
     administration.noteFailedBuild(id, String.valueOf(cause.getMessage()));
     Unique unique = administration.latestCatalog().unique(id);
-    if (unique != null
-        && unique.state() == Unique.State.BUILDING
-        && administration.image().has(Level.THIRD)) {
-      IdempotencyKey.revokeFor(new KeyUse.Build(id, unique.name()), administration);
+    if (unique != null) {
+      new KeyedBuilds(administration, administration.image()).settle(unique);
     }
     return administration.change(new UniqueCommand.DropUnique(id, false)).value() != 0;
   }

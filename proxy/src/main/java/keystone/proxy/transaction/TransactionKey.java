@@ -23,9 +23,8 @@ final class TransactionKey {
   private static @Nullable IdempotencyKey keyOf(
       Identity identity, TransactionOptions options, GraphServices graph) {
     IdempotencyKey key = IdempotencyKey.of(identity.team(), options.metadata());
-    return key == null
-            || identity.equals(Identity.ANONYMOUS)
-            || !graph.loop().level().has(Level.THIRD)
+    // One subject's tokens may be of several teams at once, whose keys have nothing in common.
+    return key == null || !identity.isStored() || !graph.loop().level().has(Level.THIRD)
         ? key
         : key.following(identity.idIn(graph.directory().latestCatalog()));
   }

@@ -12,7 +12,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.NameLimits;
-import keystone.model.catalog.Slices;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.query.batch.Columns;
@@ -127,7 +126,7 @@ final class SchemaProcedures {
                 && each.type().toString().contains(Objects.toString(call.argument(1), ""));
     return Stream.<List<?>>concat(
         KeyOrder.of(catalog, call.execution())
-            .map(SchemaProcedures::asConstraint)
+            .map(Unique::of)
             .filter(wanted)
             .map(key -> describe(key, true, catalog)),
         catalog.uniques().stream()
@@ -139,24 +138,7 @@ final class SchemaProcedures {
   /** Keys are among them. */
   static Stream<Unique> declaredConstraints(Catalog catalog) {
     return Stream.concat(
-        catalog.keys().stream().map(SchemaProcedures::asConstraint),
-        catalog.declaredUniques().stream());
-  }
-
-  private static Unique asConstraint(Catalog.Key key) {
-    ConstraintType type =
-        new ConstraintType(
-            key.saysKey() ? ConstraintType.Kind.KEY : ConstraintType.Kind.UNIQUE, false, List.of());
-    return new Unique(
-        0,
-        key.name(),
-        type,
-        key.label(),
-        List.of(key.property()),
-        Catalog.UNKNOWN,
-        Unique.State.READY,
-        Slices.UNTOUCHED,
-        Unique.NO_WORKER);
+        catalog.keys().stream().map(Unique::of), catalog.declaredUniques().stream());
   }
 
   private static List<?> describe(Unique constraint, boolean isKey, Catalog catalog) {

@@ -19,9 +19,12 @@ public record Summary(
     @Nullable Map<String, Object> plan,
     @Nullable Map<String, Object> profile,
     List<UnknownName> warnings,
-    @Nullable String notice,
+    @Nullable Notice notice,
     List<String> releases) {
   public static final Summary EMPTY = new Summary(Map.of(), null, null);
+
+  /** A notification about the schema, with its GQL status and the last part of its code. */
+  public record Notice(String status, String code, String title, String text) {}
 
   /** One without releases. */
   public Summary(
@@ -29,7 +32,7 @@ public record Summary(
       @Nullable Map<String, Object> plan,
       @Nullable Map<String, Object> profile,
       List<UnknownName> warnings,
-      @Nullable String notice) {
+      @Nullable Notice notice) {
     this(counters, plan, profile, warnings, notice, List.of());
   }
 

@@ -10,9 +10,14 @@ public final class TokenIdentities {
   private TokenIdentities() {}
 
   public static Identity of(IdentityProvider provider, long expiresMillis) {
+    return of(provider, Set.of(), Set.of(), expiresMillis);
+  }
+
+  public static Identity of(
+      IdentityProvider provider, Set<String> roles, Set<String> teams, long expiresMillis) {
     return new Identity(
         provider.name() + "/ana",
-        requireNonNull(provider.teamOf(Set.of())),
-        new Identity.Token(TokenSource.of(provider), Set.of(), Set.of(), expiresMillis));
+        requireNonNull(provider.teamOf(teams)),
+        new Identity.Token(TokenSource.of(provider), roles, teams, expiresMillis));
   }
 }

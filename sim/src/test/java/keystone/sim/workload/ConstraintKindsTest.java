@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.read.ReadSpec;
+import keystone.query.result.Summary;
 import keystone.runtime.Fiber;
 import keystone.wire.storage.Read;
 import org.jspecify.annotations.Nullable;
@@ -156,13 +157,15 @@ final class ConstraintKindsTest {
   }
 
   private @Nullable String noticeOf(String command) {
-    return cluster
-        .await(
-            cluster.start(
-                0,
-                transaction ->
-                    transaction.runAndCommit(transaction.prepare(command), Map.of(), _ -> {})))
-        .notice();
+    Summary.Notice notice =
+        cluster
+            .await(
+                cluster.start(
+                    0,
+                    transaction ->
+                        transaction.runAndCommit(transaction.prepare(command), Map.of(), _ -> {})))
+            .notice();
+    return notice == null ? null : notice.text();
   }
 
   private void assertRefused(String statement, ErrorCode code) {

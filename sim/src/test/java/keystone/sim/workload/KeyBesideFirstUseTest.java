@@ -18,7 +18,8 @@ final class KeyBesideFirstUseTest {
     for (int step = 0; step < 60; step++) {
       String label = "K" + step;
       CompletableFuture<String> declared =
-          start(0, "CREATE CONSTRAINT FOR (k:" + label + ") REQUIRE k.id IS UNIQUE");
+          start(
+              0, "CREATE CONSTRAINT %1$s_id FOR (k:%1$s) REQUIRE k.id IS UNIQUE".formatted(label));
       cluster.simulation.runFor(Duration.ofMillis(step).dividedBy(4));
       CompletableFuture<String> used = start(1, "MATCH (a:A) SET a:" + label);
       cluster.runUntil(() -> declared.isDone() && used.isDone());

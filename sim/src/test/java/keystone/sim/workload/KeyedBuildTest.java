@@ -82,6 +82,30 @@ final class KeyedBuildTest {
     assertThat(repeat()).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesTheDropOfABuildThatNobodyWaitsFor(boolean crash) {
+    abandonFirstCall(crash);
+    cluster.run(0, "DROP CONSTRAINT phone");
+    letItBuild();
+
+    assertThat(repeat()).isEqualTo("ok");
+    assertThat(cluster.run(0, SHOWN)).isEqualTo("[phone]");
+  }
+
+  @Test
+  void aDropThatCommitsAfterTheBuildLeavesItUsed() {
+    abandonFirstCall(false);
+    OpenTransaction drop = OpenTransaction.after(cluster, "DROP CONSTRAINT phone");
+    letItBuild();
+    cluster.runUntil(() -> cluster.catalog().uniques().stream().allMatch(Unique::isReady));
+    assertThat(repeat()).isEqualTo("ALREADY_APPLIED");
+
+    assertThat(drop.commit()).isEqualTo("ok");
+    assertThat(repeat()).isEqualTo("ALREADY_APPLIED");
+    assertThat(cluster.run(0, SHOWN)).isEmpty();
+  }
+
   private void abandonFirstCall(boolean crash) {
     CompletableFuture<String> first = calls.start(1, "once", crash ? 0 : 500, CREATE);
     cluster.simulation.runFor(Duration.ofSeconds(1));

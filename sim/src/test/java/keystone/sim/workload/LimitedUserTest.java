@@ -389,7 +389,7 @@ final class LimitedUserTest {
                   : "CREATE (:%s)")
               .formatted(label));
     }
-    cluster.run(0, "CREATE CONSTRAINT FOR (n:Person) REQUIRE n.mail IS UNIQUE");
+    cluster.run(0, "CREATE CONSTRAINT Person_mail FOR (n:Person) REQUIRE n.mail IS UNIQUE");
     cluster.run(0, "MATCH (n) DELETE n");
     cluster.run(0, "CREATE INDEX FOR ()-[e:PAID]-() ON (e.w)");
     cluster.run(0, "CREATE INDEX FOR (n:Device) ON (n.v)");

@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.KeystoneException;
+import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryRequest;
 import org.junit.jupiter.api.Test;
 
 /** A repeat under an idempotency key, while the first call waits for its checkpoint (W9). */
 final class OverlappingCheckpointTest {
   private static final String TAKE = "CALL keystone.checkpoint('nightly') YIELD name";
+  private static final String DROP = "CALL keystone.dropCheckpoint('nightly')";
   private static final String KEPT =
       "CALL keystone.checkpoints() YIELD name WHERE name = 'nightly' RETURN count(*)";
 
@@ -55,6 +59,62 @@ final class OverlappingCheckpointTest {
     assertThat(cluster.await(run("another", TAKE))).isEqualTo("ARGUMENT");
     assertThat(cluster.await(take())).isEqualTo("ok");
     assertThat(cluster.await(take())).isEqualTo("ALREADY_APPLIED");
+  }
+
+  @Test
+  void aSlowRepeatDoesNotTakeADroppedCheckpointAgain() {
+    OpenTransaction first = takenButUncommitted();
+    cluster
+        .simulation
+        .network()
+        .setTap(
+            (from, _, message) -> !(from.contains("proxy-1") && message instanceof HistoryRequest));
+    CompletableFuture<String> repeat = slowRepeat();
+    assertThat(first.commit()).isEqualTo("ok");
+    cluster.run(0, DROP);
+
+    assertThat(AuditLog.during(() -> end(repeat))).doesNotContain("took the checkpoint");
+  }
+
+  @Test
+  void norDoesOneWhoseTakeArrivesAfterTheCommitKeepIt() {
+    OpenTransaction first = takenButUncommitted();
+    cluster.run(0, DROP);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, message) ->
+            !(message instanceof HistoryRequest request
+                && request.command() instanceof HistoryCommand.Take));
+    CompletableFuture<String> repeat = slowRepeat();
+    assertThat(first.commit()).isEqualTo("ok");
+
+    end(repeat);
+  }
+
+  private OpenTransaction takenButUncommitted() {
+    cluster.run(0, "CREATE (:Shop)");
+    OpenTransaction first =
+        new OpenTransaction(
+            cluster,
+            0,
+            Identity.ANONYMOUS,
+            new TransactionOptions(false, 0, Map.of("idempotencyKey", "once")));
+    assertThat(first.run(TAKE)).isEqualTo("[nightly]");
+    return first;
+  }
+
+  private CompletableFuture<String> slowRepeat() {
+    CompletableFuture<String> repeat = new KeyedCalls(cluster).start(1, "once", 0, TAKE);
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    assertThat(repeat).isNotDone();
+    return repeat;
+  }
+
+  private void end(CompletableFuture<String> repeat) {
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    assertThat(cluster.await(repeat)).isEqualTo("ALREADY_APPLIED");
+    assertThat(cluster.run(0, KEPT)).isEqualTo("[0]");
   }
 
   private CompletableFuture<String> take() {

@@ -63,7 +63,9 @@ abstract class RebuildFixture {
     Levels build =
         test.getTags().contains("first-level")
             ? Levels.ONLY_FIRST
-            : test.getTags().contains("second-level") ? new Levels(2, 2) : Levels.OF_THIS_BUILD;
+            : test.getTags().contains("second-level")
+                ? new Levels(2, 2)
+                : test.getTags().contains("third-level") ? new Levels(3, 3) : Levels.OF_THIS_BUILD;
     cluster.machines().forEach(machine -> machine.restartAs(build));
     simulation.runUntil(() -> cluster.isFullyReplicated() && proxies.size() == 2, LIMIT);
     run("CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS KEY");
@@ -147,10 +149,13 @@ abstract class RebuildFixture {
   }
 
   CompletableFuture<String> startKeyed(int key, String statement) {
+    return startKeyed(key, TransactionOptions.DEFAULT_TIMEOUT, statement);
+  }
+
+  CompletableFuture<String> startKeyed(int key, long timeoutMillis, String statement) {
     Statements proxy = proxies.getFirst();
     TransactionOptions options =
-        new TransactionOptions(
-            false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("idempotencyKey", "k" + key));
+        new TransactionOptions(false, timeoutMillis, Map.of("idempotencyKey", "k" + key));
     return Fiber.submit(
         proxy.process(),
         () -> {

@@ -4,9 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.UniqueEntries;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.records.KeyedBuilds;
+import keystone.proxy.system.Administration;
+import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.Statements;
 import keystone.wire.history.ShardOrder;
+import keystone.wire.storage.Prepare;
+import keystone.wire.storage.Relayed;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +53,56 @@ final class RebuiltCommandKeysTest extends RebuildFixture {
     loseAndRebuild();
 
     assertThat(underKeys("CREATE (:Again)")).containsOnly("ok");
+  }
+
+  @Test
+  void soDoesOneThatIsDroppedAfterARebuild() {
+    failAcrossARebuild();
+  }
+
+  @Test
+  @Tag("third-level")
+  void beforeTheUpgradeToo() {
+    failAcrossARebuild();
+  }
+
+  private void failAcrossARebuild() {
+    run("UNWIND range(0, 99) AS i CREATE (:B {p0: i})");
+    simulation.runFor(Duration.ofSeconds(5));
+    isLost =
+        (_, message) ->
+            (message instanceof Relayed relayed ? relayed.message() : message)
+                    instanceof Prepare prepare
+                && prepare.changes().stream()
+                    .anyMatch(change -> UniqueEntries.isEntry(change.vertex().label()));
+    assertThat(simulation.await(startKeyed(0, 500, UNIQUE.replace("#", "0")), LIMIT))
+        .isEqualTo("OUTCOME_UNKNOWN");
+    simulation.runFor(Duration.ofSeconds(5));
+    Catalog before = administer(Administration::catalog);
+    assertThat(before.unique("c0")).isNotNull();
+
+    loseDisks(victims);
+    rebuild();
+    administer(own -> {
+      new KeyedBuilds(own, own.image()).afterRebuild(before);
+      return true;
+    });
+    run("DROP CONSTRAINT c0");
+
+    assertThat(runKeyed(0, "CREATE (:Again)")).isEqualTo("ok");
+  }
+
+  private <T> T administer(Function<Administration, T> work) {
+    Statements proxy = proxies.getFirst();
+    return simulation.await(
+        Fiber.submit(
+            proxy.process(),
+            () -> {
+              try (Administration own = ((ProxyLoop) proxy.database()).administer()) {
+                return work.apply(own);
+              }
+            }),
+        LIMIT);
   }
 
   @Test
