@@ -49,6 +49,10 @@ The tester of the fix found two new bugs in it within minutes.
 - **A limited writer starved at a busy row.** The recheck came before the prepare, to keep locks short. So it lost there every time, never met the
   conflict of its row, and never got the lock that follows from that. The prepare now comes first, and lapses after 500 ms as an early one does.
 
+It also found a read that the fix had missed. An edge is looked up by a unique value through the constraint's entry, which is read without the
+filter, like the checks that keep the graph sound. A hidden edge that took the value had the guess refused. Such an entry is now guarded. If it
+has changed, the recheck asks the scan that it stood for, which is slow but rare.
+
 ## Cost
 
 - A limited user's serializable writer takes one more tick, and makes its guarded reads twice. Where the fallback is needed, it reads the whole
@@ -61,9 +65,12 @@ The tester of the fix found two new bugs in it within minutes.
 
 - Hidden writers that meet a read's keys more often than a recheck takes still hold it up, and can starve it. That needs locks on what was read (C8).
 - Under either isolation, writing a row conflicts with a write of its hidden properties. That tells that the row was written, and no value.
+- Two `MERGE`s of one value conflict under either isolation, even if the first made a hidden vertex. That tells the value to a user who may merge
+  that label. Like the conflict of a row, it ends in a replay that a client can notice. Both need the attempt to move to a later snapshot by its
+  visible answers, where `ReadLog` compares the stored ones. That has not been tried.
 - A hidden write during the recheck makes the commit later, and a later commit can meet a visible rival. That is time, which is not hidden.
 
-`HiddenConflictTest` has the first two as known issues.
+`HiddenConflictTest` has the first three as known issues.
 
-**Tests.** `HiddenConflictTest` meets 19 reads with 9 hidden writes, before and after `admin finalize`, and puts a write at each moment of a
+**Tests.** `HiddenConflictTest` meets 20 reads with 9 hidden writes, before and after `admin finalize`, and puts a write at each moment of a
 commit. `SerializableReadsTest` now also runs every read against every visible write as a limited user. The broken variants are W54a to W54d.

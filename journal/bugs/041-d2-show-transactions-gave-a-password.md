@@ -15,7 +15,8 @@ Two relatives:
 - A limited user was refused others' parameters, but got the same values from `currentQuery` when they were literals. It now gets the text
   that the audit log has. The owning proxy sends that as a last field. Redacting on the asking proxy would have needed no new field, but a
   query arrives cut at 2,000 characters, and the words of an unclosed string then pass for names. A proxy of 0.4.0 sends no such field, so
-  its queries show as empty to limited users during an upgrade.
+  its queries show as empty to limited users during an upgrade. The tester of the fix found that redaction kept `true` and `false`, as it
+  always had in logs. It no longer does.
 - A parameter of 99 levels is legal, but the answer wraps it twice more, and the asking proxy then refused the whole list. Anything deeper
   than half the limit now counts as too large to show.
 

@@ -11,7 +11,8 @@ public final class Redaction {
   private Redaction() {}
 
   /**
-   * The start of a statement, with {@code ?} for each string and number, and without comments.
+   * The start of a statement, with {@code ?} for each string, number and boolean, and without
+   * comments.
    *
    * @param text a statement that has been parsed. In any other, a stray quote can turn a string's
    *     words into names
@@ -28,6 +29,8 @@ public final class Redaction {
           switch (token.getType()) {
             case Cypher25Lexer.STRING_LITERAL1,
                 Cypher25Lexer.STRING_LITERAL2,
+                Cypher25Lexer.TRUE,
+                Cypher25Lexer.FALSE,
                 Cypher25Lexer.DECIMAL_DOUBLE,
                 Cypher25Lexer.UNSIGNED_DECIMAL_INTEGER,
                 Cypher25Lexer.UNSIGNED_HEX_INTEGER,

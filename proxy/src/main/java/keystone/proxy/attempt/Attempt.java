@@ -271,6 +271,11 @@ public final class Attempt implements Graph {
     return rights.openUnfiltered(raw(), spec, input, guess);
   }
 
+  @Override
+  public Read openEntriesFor(ReadSpec scan, ReadSpec spec, ReadInput input, Guess guess) {
+    return tracked.openEntriesFor(raw(), scan, spec, input, guess);
+  }
+
   private RawGraph raw() {
     return new RawGraph(
         judgedCatalog(), this::openStored, namesFound, writes, present, this::checkpoint);

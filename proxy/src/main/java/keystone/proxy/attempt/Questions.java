@@ -31,15 +31,23 @@ final class Questions {
     Read at(Version version, ReadSpec spec, ReadInput input);
   }
 
+  /** A read of hidden data too, which has only told where to look for a scan's answer. */
+  private record ShortCut(Question taken, Question scan, Asking asking) {}
+
   private final LongConsumer memory;
   private final Runnable checkpoint;
   private final long salt;
   private final List<Entry> entries = new ArrayList<>();
+  private final List<ShortCut> shortCuts = new ArrayList<>(0);
 
   Questions(LongConsumer memory, Runnable checkpoint, long salt) {
     this.memory = memory;
     this.checkpoint = checkpoint;
     this.salt = salt;
+  }
+
+  static Asking visible(int namesFound) {
+    return (version, spec, input) -> version.visible(spec, input, namesFound);
   }
 
   /**
@@ -54,9 +62,31 @@ final class Questions {
     return entry;
   }
 
+  /** If that read's answer changes, the scan is asked in its place. */
+  void noteShortCut(ReadSpec spec, ReadInput input, ReadSpec scan, Asking asking) {
+    ShortCut cut =
+        new ShortCut(new Question(spec, input), new Question(scan, ReadInput.NONE), asking);
+    memory.accept(ENTRY_BYTES + cut.taken.sizeBytes() + cut.scan.sizeBytes());
+    shortCuts.add(cut);
+  }
+
   /** Whether every question has the same answer in the later version as in the attempt's own. */
   boolean holdAt(Version later, Version own) {
-    return entries.stream().allMatch(entry -> entry.holdsAt(later, own));
+    return entries.stream().allMatch(entry -> entry.holdsAt(later, own))
+        && shortCuts.stream()
+            .allMatch(cut ->
+                isSameWhole(cut.taken, Version::whole, later, own)
+                    || isSameWhole(cut.scan, cut.asking, later, own));
+  }
+
+  /** Which rows a limit or an early end leaves is chance, so this compares them all. */
+  private boolean isSameWhole(Question question, Asking asking, Version later, Version own) {
+    ReadSpec spec = question.spec();
+    ReadSpec all = spec.with(spec.filters(), spec.limit().unbounded(), withOrder(spec));
+    RowDigest then =
+        digest(asking.at(own, all, question.input()), new RowDigest(all, salt), Long.MAX_VALUE);
+    return digest(asking.at(later, all, question.input()), then.another(), then.rows() + 1)
+        .isSameAs(then);
   }
 
   private RowDigest digest(Read read, RowDigest empty, long enoughRows) {
@@ -95,14 +125,7 @@ final class Questions {
           return false;
         }
       }
-      // Which rows a limit or an early end leaves is chance, so only whole answers can be compared.
-      ReadSpec all = spec.with(spec.filters(), spec.limit().unbounded(), withOrder(spec));
-      return wholeAnswer(own, all).isSameAs(wholeAnswer(later, all));
-    }
-
-    private RowDigest wholeAnswer(Version version, ReadSpec spec) {
-      Read read = asking.at(version, spec, question.input());
-      return digest(read, new RowDigest(spec, salt), Long.MAX_VALUE);
+      return isSameWhole(question, asking, later, own);
     }
 
     @Override

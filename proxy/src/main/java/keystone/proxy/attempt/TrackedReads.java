@@ -150,15 +150,26 @@ public final class TrackedReads {
       return rights.open(graph, spec, input, guess);
     }
     Recheck recheck = serializable.recheck();
-    RawGraph guarded =
-        graph.over((stored, given, hint) -> open(writes, stored, given, hint, recheck.keys));
-    int namesFound = graph.namesFound();
     return recheck.guarded.note(
         spec,
         input,
-        (version, asked, given) -> version.visible(asked, given, namesFound),
+        Questions.visible(graph.namesFound()),
         writes.hasRelabelled() || showsOwnChanges(writes, spec, input),
-        rights.open(guarded, spec, input, guess));
+        rights.open(guarded(graph, recheck), spec, input, guess));
+  }
+
+  /** Starts a read of entries whose owners may be hidden, to answer a scan. */
+  Read openEntriesFor(RawGraph graph, ReadSpec scan, ReadSpec spec, ReadInput input, Guess guess) {
+    if (serializable == null || !rights.isLimited()) {
+      return rights.openUnfiltered(graph, spec, input, guess);
+    }
+    Recheck recheck = serializable.recheck();
+    recheck.guarded.noteShortCut(spec, input, scan, Questions.visible(graph.namesFound()));
+    return rights.openUnfiltered(guarded(graph, recheck), spec, input, guess);
+  }
+
+  private RawGraph guarded(RawGraph graph, Recheck recheck) {
+    return graph.over((spec, input, guess) -> open(writes, spec, input, guess, recheck.keys));
   }
 
   Read open(WriteSet overlay, ReadSpec planned, ReadInput input, Guess guess) {

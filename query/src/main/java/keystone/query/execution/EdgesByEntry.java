@@ -57,7 +57,7 @@ public final class EdgesByEntry implements Read {
           constraintOn(
               scan.type(), property -> valuesOf(property, scan) != null, execution.catalog());
       List<VertexId> entries = unique == null ? null : entriesFor(unique, scan);
-      VertexColumn starts = entries == null ? null : startsOf(entries, execution);
+      VertexColumn starts = entries == null ? null : startsOf(entries, scan, execution);
       // An expand keeps no order among its vertices.
       if (starts != null && (starts.size() <= 1 || !scan.limit().stable())) {
         execution.graph().noteScan(scan);
@@ -115,9 +115,13 @@ public final class EdgesByEntry implements Read {
     return entries;
   }
 
-  private static VertexColumn startsOf(List<VertexId> entries, Execution execution) {
+  private static VertexColumn startsOf(List<VertexId> entries, ReadSpec scan, Execution execution) {
     Set<VertexId> starts = new TreeSet<>();
-    new EntryTable(execution::openUnfiltered, execution.graph().writes())
+    EntryTable.Reader stored =
+        (spec, input, guess) -> execution.graph().openEntriesFor(scan, spec, input, guess);
+    new EntryTable(
+            (spec, input, guess) -> execution.openUnfiltered(stored, spec, input, guess),
+            execution.graph().writes())
         .ownersOf(entries)
         .values()
         .forEach(owner -> starts.add(owner.vertex()));

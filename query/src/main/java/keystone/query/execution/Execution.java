@@ -160,11 +160,15 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** As {@link Graph#openUnfiltered}. */
   public Read openUnfiltered(ReadSpec spec, ReadInput input, Guess likely) {
+    return openUnfiltered(graph::openUnfiltered, spec, input, likely);
+  }
+
+  Read openUnfiltered(EntryTable.Reader reader, ReadSpec spec, ReadInput input, Guess likely) {
     if (!graph.visibility().hidesAnything()) {
-      return open(graph::openUnfiltered, spec, input, likely);
+      return open(reader, spec, input, likely);
     }
     graph.writes().noteRead(spec, input.vertices());
-    return graph.openUnfiltered(spec, input, likely);
+    return reader.open(spec, input, likely);
   }
 
   /**

@@ -75,6 +75,14 @@ public interface Graph {
     return open(spec, input, guess);
   }
 
+  /**
+   * As {@link #openUnfiltered}, for a constraint's entries that only tell where to look for a
+   * scan's answer. Nothing but that answer may depend on them.
+   */
+  default Read openEntriesFor(ReadSpec scan, ReadSpec spec, ReadInput input, Guess guess) {
+    return openUnfiltered(spec, input, guess);
+  }
+
   /** Tells rights and the audit of a scan that is answered without being opened. */
   default void noteScan(ReadSpec scan) {}
 

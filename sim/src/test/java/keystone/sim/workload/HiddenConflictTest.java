@@ -25,7 +25,7 @@ final class HiddenConflictTest {
       CREATE (a:Patient {id: 1, illness: 'flu', ssn: 1}), (b:Patient {id: 2, illness: 'gout'}),
         (s:Patient:Sealed {id: 3, illness: 'pox', code: 'c3'}), (:Patient:Sealed {id: 4}),
         (a)-[:MET {place: 'bar'}]->(b), (a)-[:MET {place: 'inn'}]->(s), (a)-[:OWES {sum: 1}]->(b),
-        (:Note {illness: 'flu'}), (:Secret {illness: 'flu'}), (:Shop {id: 1, visits: 0}), (:Log)\
+        (:Note {illness: 'flu'}), (:Note:Sealed), (:Secret {illness: 'flu'}), (:Shop {id: 1, visits: 0}), (:Log)\
       """;
 
   private static final List<String> READS =
@@ -46,6 +46,7 @@ final class HiddenConflictTest {
           "MATCH (p:Patient {id: 1}) RETURN COUNT { (p)--() }",
           "MATCH (a:Patient {id: 1}), (b:Patient {id: 2}) RETURN COUNT { (a)-->(b) }",
           "MATCH ()-[m:MET {place: 'zoo'}]->() RETURN count(m)",
+          "MATCH ()-[m:MET {ref: 7}]->() RETURN count(m)",
           "MATCH ()-[m]->() RETURN count(m)",
           "UNWIND range(5, 3000) AS id MATCH (p:Patient {id: id}) RETURN p.id",
           "MATCH (a:Patient {id: 2}) CREATE (a)-[:MET]->(:Note) WITH a MATCH (a)--(b) RETURN count(b)");
@@ -57,7 +58,7 @@ final class HiddenConflictTest {
           "MATCH (p:Patient {id: 3}) SET p.illness = 'mumps'",
           "MATCH (p:Patient {id: 4}) DELETE p",
           "MATCH (p:Patient {id: 1}) SET p.ssn = 2",
-          "MATCH (a:Patient {id: 1}), (s:Patient {id: 4}) CREATE (a)-[:MET {place: 'zoo'}]->(s)",
+          "MATCH (a:Patient {id: 1}), (s:Patient {id: 4}) CREATE (a)-[:MET {place: 'zoo', ref: 7}]->(s)",
           "MATCH (a:Patient {id: 1}), (b:Patient {id: 2}) CREATE (a)-[:OWES]->(b)",
           "MATCH (:Patient {id: 3})-[m:MET]-() DELETE m",
           "UNWIND range(9, 800) AS id CREATE (:Patient:Sealed {id: id, illness: 'mumps'})");
@@ -172,6 +173,19 @@ final class HiddenConflictTest {
 
   @Test
   @Tag("known-issue")
+  void norDoesAHiddenMergeOfTheValueThatItMerges() {
+    declare();
+    OpenTransaction open = writerAfter("RETURN 1");
+    db.root("MERGE (n:Note {illness: 'mumps'}) SET n:Sealed");
+    String outcome = open.run("MERGE (:Note {illness: 'mumps'})");
+    outcome = outcome.isEmpty() ? open.commit() : outcome;
+
+    assertThat(outcome).matches("ok|CONFLICT.*");
+    assumeTrue(outcome.equals("ok"), "Known issue: merges conflict by their values");
+  }
+
+  @Test
+  @Tag("known-issue")
   void norDoesAWriteOfAHiddenPropertyOfARowThatItWrites() {
     declare();
     OpenTransaction open = writerAfter("MATCH (p:Patient {id: 1}) RETURN p.illness");
@@ -232,6 +246,7 @@ final class HiddenConflictTest {
     db.root(
         "CREATE CONSTRAINT FOR (p:Patient) REQUIRE p.id IS KEY",
         "CREATE CONSTRAINT FOR (p:Patient) REQUIRE p.code IS UNIQUE",
+        "CREATE CONSTRAINT FOR ()-[m:MET]-() REQUIRE m.ref IS UNIQUE",
         "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS KEY",
         GRAPH);
     db.user(

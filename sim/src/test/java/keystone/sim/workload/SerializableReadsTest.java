@@ -35,6 +35,7 @@ final class SerializableReadsTest {
           "CREATE INDEX FOR (c:Card) ON (c.owner)",
           "CREATE INDEX FOR (c:Card) ON (c.cap)",
           "CREATE INDEX FOR ()-[p:PAID]-() ON (p.ref)",
+          "CREATE CONSTRAINT FOR ()-[p:PAID]-() REQUIRE p.slip IS UNIQUE",
           "CREATE POINT INDEX FOR (c:Card) ON (c.at)",
           "CREATE CONSTRAINT FOR (c:Card) REQUIRE c.code IS UNIQUE");
 
@@ -73,6 +74,7 @@ final class SerializableReadsTest {
           "MATCH ()-[p:PAID]->() RETURN count(*)",
           "MATCH ()-[p]->() RETURN count(*)",
           "MATCH ()-[p:PAID {ref: 'x'}]->() RETURN p.amount",
+          "MATCH ()-[p:PAID {slip: 1}]->() RETURN p.amount",
           "MATCH ()-[p:PAID]->() WHERE p.amount > 6 RETURN p.ref",
           "UNWIND range(5, 3000) AS id MATCH (c:Card {id: id}) RETURN c.id");
 
@@ -93,7 +95,7 @@ final class SerializableReadsTest {
           "MATCH (c:Card {id: 2}) REMOVE c:Gold",
           "MATCH (c:Card {id: 4}) DELETE c",
           "MATCH (c:Card {id: 2}) DETACH DELETE c",
-          "MATCH (a:Card {id: 1}), (b:Card {id: 3}) CREATE (a)-[:PAID {amount: 9, ref: 'x'}]->(b)",
+          "MATCH (a:Card {id: 1}), (b:Card {id: 3}) CREATE (a)-[:PAID {amount: 9, ref: 'x', slip: 1}]->(b)",
           "MATCH (a:Card {id: 4}), (b:Card {id: 2}) MERGE (a)-[:PAID {amount: 1}]->(b)",
           "MATCH (:Card {id: 1})-[p:PAID]->() SET p.amount = 8",
           "MATCH (:Card {id: 2})-[p:PAID]->() SET p.ref = 'x'",

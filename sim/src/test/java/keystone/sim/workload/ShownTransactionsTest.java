@@ -38,10 +38,10 @@ final class ShownTransactionsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aLimitedUserGetsNoLiteralOfAnothersQueryEvenIfThatIsCut(int proxy) {
-    start(proxy, WAITING + "'" + "hidden ".repeat(400) + "' /* hidden */", Map.of());
+    start(proxy, WAITING + "'" + "hidden ".repeat(400) + "', a.is = true /* hidden */", Map.of());
 
     assertThat(db.as("all", SHOW + "q")).contains("hidden");
-    assertThat(db.as("few", SHOW + "q")).contains("a.note = ?").doesNotContain("hidden");
+    assertThat(db.as("few", SHOW + "q")).contains("a.note = ?, a.is = ?").doesNotContain("hidden");
   }
 
   @ParameterizedTest
