@@ -56,6 +56,25 @@ final class CopySafetyTest {
     assertThat(site.followers().getFirst().restorable()).isTrue();
   }
 
+  /** It does not wait for an audit. */
+  @Test
+  void aCopyThatIsPutBackIsMadeWholeAtTheNextStep() {
+    Site site = newSite(Level.FOURTH);
+    write(site, 1);
+    Follower follower = site.newFollower(site.bucket, copy, Progress.SILENT);
+    run(follower::start);
+    run(follower::catchUp);
+    Runnable putBack = Stored.snapshot(copy);
+    write(site, 1);
+    run(follower::catchUp);
+    long latest = check();
+
+    putBack.run();
+    run(follower::catchUp);
+
+    assertThat(check()).isEqualTo(latest);
+  }
+
   /** With many writes, the members start from a snapshot. Level 3 then has only checkpoints. */
   @ParameterizedTest
   @EnumSource(names = {"THIRD", "FOURTH"})

@@ -261,6 +261,7 @@ public final class StoredHistory {
     long frontier = now.state().archive().frontier();
     return epoch.through() < frontier
         || (epoch.after() <= frontier
+            && epoch.through() <= now.version()
             && !now.lineage().hadPartedFrom(lineageOf(epoch), epoch.through()));
   }
 
