@@ -36,18 +36,22 @@ Two things were nearly missed:
 
 - The keys must also be those of the *later* answer. A sealed vertex that is created before the recheck and unsealed after it is in no answer
   at the reader's snapshot, so its row had no key.
-- A read under a `LIMIT` may give other rows the second time, with no change at all. Such a read falls back on comparing its whole answers at
+- A read under a `LIMIT` may give other rows the second time, with no change at all. An ordered one falls back on comparing its whole answers at
   both versions. So does one that showed the transaction's own changes, whose digest says nothing of the stored graph.
 
 ## What the fix broke
 
-The tester of the fix found two new bugs in it within minutes.
+The tester of the fix found four new bugs in it.
 
 - **Write skew across a change of rights.** Reads were kept only while the user was limited, but after a refusal *all* keys were certified from
   the later version. A user who was denied, or given back, an unrelated type in mid-transaction had reads that nobody asked again. Such a
   refusal is now a loss. Keeping every serializable user's reads would also have done, at a digest of each row for those who gain nothing.
 - **A limited writer starved at a busy row.** The recheck came before the prepare, to keep locks short. So it lost there every time, never met the
   conflict of its row, and never got the lock that follows from that. The prepare now comes first, and lapses after 500 ms as an early one does.
+- **A batch of 200 vertices refused readers of other keys,** for every user. With two keys for each value, it passed the limit of 2,048 and stood for
+  its whole label. I had noted that as a cost, and it was a bug. The second keys now count apart.
+- **`EXISTS` at a busy vertex lost to edges that it never needed.** A cut read whose rows differed was compared whole. It now holds if the rows that
+  it gave are still there (`TakenRows`).
 
 It also found a read that the fix had missed. An edge is looked up by a unique value through the constraint's entry, which is read without the
 filter, like the checks that keep the graph sound. A hidden edge that took the value had the guess refused. Such an entry is now guarded. If it
@@ -58,7 +62,7 @@ has changed, the recheck asks the scan that it stood for, which is slow but rare
 - A limited user's serializable writer takes one more tick, and makes its guarded reads twice. Where the fallback is needed, it reads the whole
   list or label twice more, which is slow at a supernode.
 - It loses to a snapshot writer that changes what it saw in a guarded read. It used to commit on the old answer.
-- A write lists two keys for each value, so it reaches the limit of 2,048 keys sooner.
+- A write lists two keys for each value, and a certificate may take 64 KiB, where it took 32.
 - Other users, and `churn`, pay one test for null for each read.
 
 ## What stays

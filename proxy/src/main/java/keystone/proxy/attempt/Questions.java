@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -105,6 +106,9 @@ final class Questions {
     /** Of the rows that were taken. Null if those were not the stored ones alone. */
     private final @Nullable RowDigest answer;
 
+    /** Null unless any of the answer's rows would have done. */
+    private final @Nullable TakenRows taken;
+
     private boolean hasEnded;
 
     Entry(ReadSpec spec, ReadInput input, Asking asking, boolean showsOwnChanges, Read read) {
@@ -112,6 +116,8 @@ final class Questions {
       this.question = new Question(spec, input);
       this.asking = asking;
       this.answer = showsOwnChanges ? null : new RowDigest(spec, salt);
+      Limit limit = spec.limit();
+      this.taken = limit.orderBy() == Limit.ANY_ORDER && !limit.stable() ? new TakenRows() : null;
     }
 
     boolean holdsAt(Version later, Version own) {
@@ -123,6 +129,16 @@ final class Questions {
         }
         if (hasEnded && !spec.limit().isBounded()) {
           return false;
+        }
+        if (taken != null && taken.areAllKept()) {
+          ReadInput input = question.input();
+          ReadSpec all = spec.with(spec.filters(), Limit.NONE, spec.projection());
+          return taken.areAmong(
+              asking.at(later, all, input),
+              answer.another(),
+              spec.isScan() ? 1 : input.size(),
+              hasEnded ? spec.limit().rows() : 0,
+              checkpoint);
         }
       }
       return isSameWhole(question, asking, later, own);
@@ -138,6 +154,10 @@ final class Questions {
     void taken(@Nullable Rows chunk) {
       if (chunk == null) {
         hasEnded = true;
+      } else if (answer != null && taken != null) {
+        long before = taken.sizeBytes();
+        answer.add(chunk, taken);
+        memory.accept(taken.sizeBytes() - before);
       } else if (answer != null) {
         answer.add(chunk);
       }

@@ -16,6 +16,11 @@ import keystone.query.graph.Read;
  * is the stable one, in which a row's place tells whose it is.
  */
 final class RowDigest {
+  /** Hears of each row, or of a count's equal rows at once. */
+  interface Visitor {
+    void visit(int input, long hash, int alike);
+  }
+
   private final boolean isOfCounts;
   private final boolean isStable;
   private final long salt;
@@ -62,6 +67,10 @@ final class RowDigest {
   }
 
   void add(Rows chunk) {
+    add(chunk, (_, _, _) -> {});
+  }
+
+  void add(Rows chunk, Visitor visitor) {
     MessageDigest hash = Digests.sha256();
     ByteWriter out = new ByteWriter();
     for (int group = 0; group < chunk.groupCount(); group++) {
@@ -77,7 +86,9 @@ final class RowDigest {
           writeColumns(chunk, row, out);
         }
         hash.update(out.array(), 0, out.size());
-        sum = sum.add(new BigInteger(hash.digest()).multiply(BigInteger.valueOf(alike)));
+        BigInteger ofRow = new BigInteger(hash.digest());
+        sum = sum.add(ofRow.multiply(BigInteger.valueOf(alike)));
+        visitor.visit(chunk.input(group), ofRow.longValue(), alike);
       }
     }
     rows += chunk.size();

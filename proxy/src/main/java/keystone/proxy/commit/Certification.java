@@ -29,11 +29,15 @@ import keystone.wire.directory.Certificate;
 
 /** What a serializable commit has read and writes, on the way to its {@link Certificate} (W51). */
 public final class Certification {
-  /** Of reads, and of writes. A certificate then takes up to 32 KiB of a tick. */
+  /** Of reads, and of writes. A certificate then takes up to 64 KiB of a tick. */
   private static final int MOST_KEYS = 2_048;
 
   private final KeySet reads = new KeySet();
   private final KeySet writes = new KeySet();
+
+  /** Those of {@link #writes} that are of properties, again with their labels. They count apart. */
+  private final KeySet labelled = new KeySet();
+
   private boolean isBlind = true;
 
   /** Of the reads that a hidden write could meet (W54). */
@@ -87,6 +91,7 @@ public final class Certification {
     reads.addAll(other.reads);
     guarded.addAll(other.guarded);
     writes.addAll(other.writes);
+    labelled.addAll(other.labelled);
     isBlind &= other.isBlind;
   }
 
@@ -104,7 +109,10 @@ public final class Certification {
   private long elementOf(KeySet read) {
     return (read.fits(MOST_KEYS) ? read.narrow : read.wide)
         .longStream()
-        .filter(key -> writes.narrow.contains(key) || writes.wide.contains(key))
+        .filter(key ->
+            writes.narrow.contains(key)
+                || labelled.narrow.contains(key)
+                || writes.wide.contains(key))
         .min()
         .orElse(Conflict.NO_ELEMENT);
   }
@@ -137,8 +145,9 @@ public final class Certification {
 
   private long[] written() {
     LongArrayList written = new LongArrayList(writes.wide);
-    if (writes.fits(MOST_KEYS)) {
+    if (writes.fits(MOST_KEYS) && labelled.fits(MOST_KEYS)) {
       written.addAll(writes.narrow);
+      written.addAll(labelled.narrow);
     } else {
       writes.wide.forEach(key -> written.add(BULK.of(key)));
     }
@@ -227,7 +236,7 @@ public final class Certification {
   }
 
   private void addOfProperty(int labelOrType, long key) {
-    writes.add(ConflictKeys.within(labelOrType, key));
+    labelled.add(ConflictKeys.within(labelOrType, key));
     writes.add(ConflictKeys.within(ANY_LABEL, key));
   }
 }

@@ -130,6 +130,16 @@ final class HiddenConflictTest {
   }
 
   @Test
+  void anEdgeThatItDidNotNeedToSeeChangesNothing() {
+    declare();
+    OpenTransaction open =
+        writerAfter("MATCH (p:Patient {id: 1}) RETURN EXISTS { (p)-[:MET]->() }");
+    db.root("MATCH (a:Patient {id: 1}), (b:Patient {id: 2}) CREATE (a)-[:MET]->(b)");
+
+    assertThat(open.commit()).isEqualTo("ok");
+  }
+
+  @Test
   void itGetsItsTurnAtABusyRow() {
     declare();
     String change = "MATCH (p:Patient {id: 1})-[:MET]->({id: 2}) SET p.n = coalesce(p.n, 0) + ";

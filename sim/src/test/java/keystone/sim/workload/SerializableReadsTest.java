@@ -67,6 +67,9 @@ final class SerializableReadsTest {
           "MATCH (:Card {id: 1})-[p:PAID]->() RETURN sum(p.amount)",
           "MATCH (:Card {id: 2})<-[p:PAID]-() RETURN sum(p.amount)",
           "MATCH (c:Card {id: 3}) RETURN COUNT { (c)--() }",
+          "MATCH (c:Card) RETURN c.id, EXISTS { (c)-[:PAID]->() }",
+          "MATCH (c:Card {id: 4}) RETURN EXISTS { (c)-[:PAID]->() }",
+          "MATCH (:Card {id: 1})-[p:PAID]->() WITH p LIMIT 2 RETURN count(p)",
           "MATCH (:Card {id: 1})-[:PAID]->(far) RETURN far.cap",
           "MATCH (a:Card {id: 3}), (b:Card {id: 1}) RETURN COUNT { (a)<-[:PAID]-(b) }",
           "MATCH (:Card {id: 1})-[:PAID*1..3]->(far) RETURN far.id",
@@ -169,6 +172,19 @@ final class SerializableReadsTest {
     open.run("MATCH (c:Card {owner: 'ann'}) RETURN sum(c.cap)");
     open.run(MARK);
     write("MATCH (n:Note) SET n.cap = 2, n.owner = 'ann' CREATE (:Note {owner: 'ann'})");
+    long replays = cluster.proxy(1).outcomes().replays();
+
+    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(cluster.proxy(1).outcomes().replays()).isEqualTo(replays);
+  }
+
+  @Test
+  void norDoesABatchWhoseKeysFitOnce() {
+    declare(false);
+    OpenTransaction open = begin();
+    open.run("MATCH (c:Card {id: 1}) RETURN c.cap");
+    open.run(MARK);
+    write("UNWIND range(9, 400) AS id CREATE (:Card {id: id, owner: 'o' + id, cap: id})");
     long replays = cluster.proxy(1).outcomes().replays();
 
     assertThat(open.commit()).isEqualTo("ok");
