@@ -21,6 +21,9 @@ Nothing stored was damaged: a cluster that 0.4.0 had left down started on this b
 | Claim for each read | A capture would wait while it holds, and so could deadlock with a job |
 | Claim once, for the worst row | Chosen. It needed a bound on a memory table's rows, which `MemoryTable.largestRowBytes` now keeps |
 
+**The same elsewhere.** The far ends of a relabelled vertex were read 1,024 to an answer and 16,384 to a file, though a key may be as large as a row. An answer
+now ends at 1 MiB, and a round at 8. `LargeKeysInFeedTest` shows it.
+
 **What failed.** Holding records decoded, and counting what they take so, made files five times smaller. `SightInFeedTest`'s feed then stalled. Only a
 record that fills a file by itself now skips the buffer.
 

@@ -14,17 +14,19 @@ connection grew a buffer to twice its largest message, and kept it until the nex
 - Peers that stay behind for over 500 ms share one half of that room, so they cannot hold up the others.
 - In any process, once half as much as the heap is unsent, a connection that is behind is dropped at its next message.
 - A message of over 2 MiB is read only once its size has been claimed. Its buffer grows no further than it needs, and goes as soon as it is delivered.
+- The archive claims the copies of a file before it uploads it, and does not repeat a large answer that is still on its way.
 - A read of a page of over 1 MiB claims its copies from the [ledger](../memory-ledger.md) that jobs use.
 
 | Option | Verdict |
 |---|---|
 | A lower limit for each connection | Any limit fails with enough connections, and one reply can have 16 MiB |
 | Refuse reads while the sum is over its budget | Clients would retry, and each try decodes the row again |
-| Let a message that arrives keep its claim until it is whole | A paused sender would keep out every large message. The claim ends after a second, and the message goes on |
+| End an arriving message's claim after a second, so that a paused sender keeps nobody out | Tried. With 40 writers of 15 MB at the least heap, busy nodes let ever more in, and two ended in one run of four. Now a sender that is silent for 2 s is hung up on, if others wait. The most heap after a full collection fell from 441 to 568 MB to under 400 |
 
-**Cost.** The script's nodes now reach 1,652 MB. Under such a load a large read is done twice. Small messages cost three more comparisons.
+**Cost.** The script's nodes now reach 1,652 MB. Under such a load a large read is done twice. Large messages from a slow link hold up those behind them. Small messages cost three more comparisons.
 
-**Not bounded.** Each read thread decodes one warm row before it knows its size, so a node holds up to 24 MiB for each thread outside the ledger.
+**Not bounded.** Each read thread decodes one warm row before it knows its size, so a node holds up to 24 MiB for each thread outside the ledger. A chunk of commits is
+also held while its claim waits, and a shard's writer holds its answers without one.
 
 **Tests.** `MessageMemoryTest`, `ShortReadTest.aReplyIsMadeOnlyWhenTheNodeHasRoomForIt` and `FetchedBytesTest.aLargePageWaitsForTheMemoryThatAJobHolds`.
 They use the ledger, which 0.4.0 lacks, so each was seen to fail with its check taken out.

@@ -123,6 +123,12 @@ public final class MemoryLedger {
       return !settled.isDone();
     }
 
+    public boolean keepsOthersWaiting() {
+      synchronized (MemoryLedger.this) {
+        return heldBytes > 0 && !source.waiting.isEmpty();
+      }
+    }
+
     /** Counts bytes that are held already, so it never waits. Later claims wait for any excess. */
     public void resize(long newBytes) {
       if (newBytes != bytes) {

@@ -37,7 +37,7 @@ final class ChangeReads {
 
   void answer(Peer from, ReadChanges request) {
     capturing.values().removeIf(duty -> !duty.isRunning());
-    if (capturing.containsKey(request.id())) {
+    if (capturing.containsKey(request.id()) || from.isStillSending()) {
       from.send(new ChangesReply(request.id(), true, List.of()));
       return;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -39,29 +40,36 @@ final class EndPoll {
     this.calls = calls;
   }
 
-  /** Blocks the calling fiber. It leaves out those that it could not read at the turn's version. */
-  Map<VertexId, PropertyMap> read(Coordinator turn, Set<VertexId> vertices, EndProperties ends) {
+  /**
+   * Blocks the calling fiber. It leaves out those that it could not read at the turn's version, and
+   * stops asking once {@code all}, to which it adds them, is full.
+   */
+  Map<VertexId, PropertyMap> read(
+      Coordinator turn, Set<VertexId> vertices, EndProperties ends, FoundEnds all) {
     Map<VertexId, PropertyMap> found = new HashMap<>();
     HistoryReply now = turn.now();
     ReadAhead.forEach(
         requestsFor(vertices, turn.image()),
         request ->
-            calls
-                .readEnds(
-                    request.node.coreAddress(),
-                    id ->
-                        new ReadEnds(
-                            id,
-                            request.node.process(),
-                            now.version(),
-                            now.decisions(),
-                            ends,
-                            request.shares))
-                .thenApply(ReadEnds.Reply::ends)
-                .exceptionally(_ -> Map.of()),
+            all.isFull()
+                ? CompletableFuture.completedFuture(Map.<VertexId, PropertyMap>of())
+                : calls
+                    .readEnds(
+                        request.node.coreAddress(),
+                        id ->
+                            new ReadEnds(
+                                id,
+                                request.node.process(),
+                                now.version(),
+                                now.decisions(),
+                                ends,
+                                request.shares))
+                    .thenApply(ReadEnds.Reply::ends)
+                    .exceptionally(_ -> Map.of()),
         (request, answered) -> {
           found.putAll(answered);
-          if (answered.size() < request.size) {
+          answered.forEach(all::addIfAbsent);
+          if (answered.size() < request.size && !all.isFull()) {
             failures.merge(request.node.id(), 1, Integer::sum);
           }
         });

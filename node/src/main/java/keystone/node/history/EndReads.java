@@ -1,10 +1,9 @@
 package keystone.node.history;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.concurrent.CancellationException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.VertexColumn;
@@ -14,6 +13,8 @@ import keystone.wire.history.ReadEnds;
 
 /** Answers {@link ReadEnds} from a node's copies (D10). Call it on the node's loop only. */
 final class EndReads {
+  private static final long ENOUGH_BYTES = 1 << 20;
+
   private final NodeParts node;
   private final Map<Long, Duty> running = new HashMap<>();
 
@@ -30,7 +31,7 @@ final class EndReads {
     running
         .computeIfAbsent(request.id(), _ -> new Duty(node.loop()))
         .startIfIdle(() -> {
-          Map<VertexId, PropertyMap> found = new LinkedHashMap<>();
+          FoundEnds found = new FoundEnds(ENOUGH_BYTES);
           try {
             LocalReads reads = new LocalReads(node.store().newReader(), request.decisions());
             List<LocalReads.Request> fetches =
@@ -44,7 +45,7 @@ final class EndReads {
                 0,
                 () -> fetches.forEach(reads::start));
           } finally {
-            from.send(new ReadEnds.Reply(request.id(), false, found));
+            from.send(new ReadEnds.Reply(request.id(), false, found.rows()));
           }
         });
   }
@@ -56,19 +57,23 @@ final class EndReads {
         && node.replicas().get(share.partition()).served(share.serial()) != null;
   }
 
-  private LocalReads.Request fetch(
-      ReadEnds request, ReadEnds.Share share, Map<VertexId, PropertyMap> found) {
+  private LocalReads.Request fetch(ReadEnds request, ReadEnds.Share share, FoundEnds found) {
     return new LocalReads.Request(
         node.replicas().get(share.partition()).heldCopy().data(),
         request.version(),
         request.ends().fetch(),
         VertexColumn.of(share.vertices().toArray(VertexId[]::new)),
-        rows ->
-            IntStream.range(0, rows.size())
-                .forEach(row ->
-                    found.put(
-                        share.vertices().get(rows.input(row)),
-                        request.ends().among(at -> rows.property(at).get(row)))),
-        () -> share.vertices().forEach(vertex -> found.putIfAbsent(vertex, PropertyMap.EMPTY)));
+        rows -> {
+          for (int row = 0; row < rows.size(); row++) {
+            int own = row;
+            found.addIfAbsent(
+                share.vertices().get(rows.input(row)),
+                request.ends().among(at -> rows.property(at).get(own)));
+          }
+          if (found.isFull()) {
+            throw new CancellationException("the coordinator will ask for the rest");
+          }
+        },
+        () -> share.vertices().forEach(vertex -> found.addIfAbsent(vertex, PropertyMap.EMPTY)));
   }
 }

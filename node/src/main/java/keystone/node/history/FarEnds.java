@@ -43,6 +43,9 @@ final class FarEnds {
   private static final int RECORDS_A_TURN = 1_024;
   private static final int FRUITLESS_ROUNDS = 4;
 
+  /** For the ends that it holds at once, and for a file of answers. */
+  private static final int ENOUGH_BYTES = 8 << 20;
+
   /** A larger file is fetched only when its turn has come. */
   private static final int READ_AHEAD_BYTES = 256 << 10;
 
@@ -101,9 +104,7 @@ final class FarEnds {
             answerOpen();
           }
         });
-    if (!open.isEmpty()) {
-      answerOpen();
-    }
+    answerOpen();
     return answers;
   }
 
@@ -114,6 +115,12 @@ final class FarEnds {
   }
 
   private void answerOpen() {
+    while (!open.isEmpty()) {
+      answerSome();
+    }
+  }
+
+  private void answerSome() {
     Map<VertexId, List<Question>> byVertex =
         open.stream()
             .collect(
@@ -132,10 +139,20 @@ final class FarEnds {
     }
     goBack(since, byVertex, ends);
     ChangeFile file = new ChangeFile();
-    open.stream()
-        .filter(each -> !each.end.equals(FeedRecord.End.BARE))
-        .forEach(each -> file.add(each.asked.answer(each.end)));
-    open.clear();
+    for (Question each : open) {
+      if (byVertex.containsKey(each.asked.vertex()) && !each.end.equals(FeedRecord.End.BARE)) {
+        file.add(each.asked.answer(each.end));
+      }
+      if (file.heldBytes() >= ENOUGH_BYTES) {
+        upload(file);
+        file = new ChangeFile();
+      }
+    }
+    upload(file);
+    open.removeIf(each -> byVertex.containsKey(each.asked.vertex()));
+  }
+
+  private void upload(ChangeFile file) {
     if (!file.isEmpty()) {
       answers.add(
           turn.uploads()
@@ -145,15 +162,16 @@ final class FarEnds {
 
   /**
    * Reads each vertex at the epoch's end, or else at a later version. Returns files of the changes
-   * in between, which no header will name.
+   * in between, which no header will name. It removes the vertices that it has no room for.
    */
   private List<ChangeFileRef> read(Map<VertexId, List<Question>> byVertex, EndProperties ends) {
     List<ChangeFileRef> between = new ArrayList<>();
     Set<VertexId> unread = new LinkedHashSet<>(byVertex.keySet());
     long through = turn.now().version();
+    FoundEnds all = new FoundEnds(ENOUGH_BYTES);
     int fruitless = 0;
     for (Coordinator at = turn; fruitless < FRUITLESS_ROUNDS; at = at.later()) {
-      Map<VertexId, PropertyMap> found = poll.read(at, unread, ends);
+      Map<VertexId, PropertyMap> found = poll.read(at, unread, ends, all);
       found.forEach((vertex, row) -> {
         unread.remove(vertex);
         requireNonNull(byVertex.get(vertex)).forEach(each -> each.end = ends.across(row, row));
@@ -165,7 +183,8 @@ final class FarEnds {
             partitionsOf(found.keySet()).stream().mapToObj(at.image()::placement).toList();
         between.addAll(shards.archive(at.now(), at.image(), read, through));
       }
-      if (unread.isEmpty()) {
+      if (unread.isEmpty() || all.isFull()) {
+        byVertex.keySet().removeAll(unread);
         return between;
       }
     }

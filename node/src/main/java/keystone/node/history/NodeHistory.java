@@ -130,7 +130,12 @@ public final class NodeHistory {
       shard.reply = new ShardOrder.Reply(order.id(), ShardOrder.Status.FAILED, List.of());
       ShardWriter writer =
           new ShardWriter(
-              order, agent.image().clusterId(), calls, uploads, node.settings().transferBytes());
+              order,
+              agent.image().clusterId(),
+              calls,
+              uploads,
+              node.store().workingMemory().history(),
+              node.settings().transferBytes());
       shard.duty.startIfIdle(() -> {
         shard.reply = new ShardOrder.Reply(order.id(), ShardOrder.Status.DONE, writer.run());
         from.send(shard.reply);

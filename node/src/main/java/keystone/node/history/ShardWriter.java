@@ -10,6 +10,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.runtime.Fiber;
+import keystone.runtime.MemoryLedger;
 import keystone.store.history.HistoryLayout;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.ChangeFileRef;
@@ -29,6 +30,7 @@ final class ShardWriter {
   private final HistoryLayout layout;
   private final NodeCalls calls;
   private final HistoryUploads uploads;
+  private final MemoryLedger.Share memory;
   private final long fileBytes;
   private final List<ChangeFileRef> files = new ArrayList<>();
   private ChangeFile file = new ChangeFile();
@@ -46,11 +48,13 @@ final class ShardWriter {
       long clusterId,
       NodeCalls calls,
       HistoryUploads uploads,
+      MemoryLedger.Share memory,
       int transferBytes) {
     this.order = order;
     this.layout = new HistoryLayout(clusterId, order.ownerEpoch());
     this.calls = calls;
     this.uploads = uploads;
+    this.memory = memory;
     this.fileBytes = (long) ANSWERS_AT_ONCE * transferBytes;
   }
 
@@ -140,7 +144,10 @@ final class ShardWriter {
 
   private void upload() {
     if (!file.isEmpty()) {
-      files.add(uploads.put(layout, file, order.after(), order.through()));
+      files.add(
+          memory.holding(
+              (long) Spills.COPIES_OF_A_CHUNK * file.heldBytes(),
+              () -> uploads.put(layout, file, order.after(), order.through())));
       file = new ChangeFile();
     }
   }

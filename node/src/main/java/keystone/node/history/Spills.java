@@ -29,7 +29,7 @@ public final class Spills {
   /** A spill's objects are this many times as large as a message. */
   static final int TRANSFERS_A_FILE = 4;
 
-  private static final int COPIES_OF_A_CHUNK = 4;
+  static final int COPIES_OF_A_CHUNK = 4;
 
   private final NodeParts node;
   private final NodeAgent agent;

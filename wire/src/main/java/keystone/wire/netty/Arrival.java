@@ -9,16 +9,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One large message's claim on its process's {@link MessageMemory}. Until that is granted, the rest
- * of the message stays with its sender.
+ * of the message stays with its sender. A sender that stops halfway is hung up on, if others wait
+ * for its room.
  */
 final class Arrival implements AutoCloseable {
-  /** A paused or distant sender must not keep all others out. Its message may still go on. */
-  private static final long TURN_NANOS = SECONDS.toNanos(1);
+  private static final long LOOK_NANOS = SECONDS.toNanos(1);
+
+  /** One look may come straight after a pause of this process. */
+  private static final int IDLE_LOOKS = 2;
 
   private final NettyLoop loop;
   private final Channel channel;
   private final Claim claim;
-  private Loop.@Nullable Timer endOfTurn;
+  private Loop.@Nullable Timer nextLook;
+  private int idleLooks;
   private boolean isClosed;
 
   Arrival(NettyLoop loop, Channel channel, int messageBytes) {
@@ -36,7 +40,19 @@ final class Arrival implements AutoCloseable {
   private void begin() {
     if (!isClosed) {
       channel.config().setAutoRead(true);
-      endOfTurn = loop.schedule(TURN_NANOS, claim::close);
+      nextLook = loop.schedule(LOOK_NANOS, this::look);
+    }
+  }
+
+  void noteProgress() {
+    idleLooks = 0;
+  }
+
+  private void look() {
+    if (++idleLooks > IDLE_LOOKS && claim.keepsOthersWaiting()) {
+      channel.close();
+    } else {
+      nextLook = loop.schedule(LOOK_NANOS, this::look);
     }
   }
 
@@ -44,10 +60,10 @@ final class Arrival implements AutoCloseable {
   public void close() {
     isClosed = true;
     claim.close();
-    if (endOfTurn == null) {
+    if (nextLook == null) {
       channel.config().setAutoRead(true);
     } else {
-      endOfTurn.cancel();
+      nextLook.cancel();
     }
   }
 }

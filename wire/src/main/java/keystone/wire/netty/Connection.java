@@ -259,7 +259,9 @@ abstract class Connection implements Peer {
       } else if (isCurrent() && frames.isMidFrame()) {
         receiver.arriving(Connection.this);
       }
-      if (arrival == null && isCurrent() && frames.awaitedLargeBytes() > 0) {
+      if (arrival != null) {
+        arrival.noteProgress();
+      } else if (isCurrent() && frames.awaitedLargeBytes() > 0) {
         arrival = new Arrival(loop, channel, frames.awaitedLargeBytes());
       }
     }

@@ -133,11 +133,12 @@ final class MessageMemoryTest {
     byte[] stream = streamOf(new Blank(LARGE_BYTES));
     connect().getOutputStream().write(stream, 0, stream.length - 1);
 
-    connect().getOutputStream().write(stream);
-    Peer second = senders.take();
-    sockets.getFirst().getOutputStream().write(stream[stream.length - 1]);
+    Network.Link link = new NettyNetwork(client).connect(address, (_, _, _) -> {});
+    client.execute(() -> link.send(new Blank(LARGE_BYTES)));
 
-    assertThat(senders.take()).isNotSameAs(second);
+    assertThat(senders.take()).isNotNull();
+    // All that it is ever sent is the greeting, and this returns only once it has been hung up on.
+    assertThat(sockets.getFirst().getInputStream().readAllBytes()).hasSizeLessThan(100);
   }
 
   private <T> T onServer(Supplier<T> task) {
