@@ -1,5 +1,6 @@
 package keystone.proxy.attempt;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -476,6 +477,11 @@ public final class Attempt implements Graph {
   @Override
   public Instant statementTime() {
     return Instant.ofEpochMilli(statementMillis);
+  }
+
+  @Override
+  public long reportedMillis(Duration taken) {
+    return inputs.reportedMillis(taken.toMillis());
   }
 
   @Override

@@ -26,18 +26,20 @@ public final class Inputs {
   private final long startMillis;
   private final LongArrayList ids = new LongArrayList();
   private int usedIds;
+  private int usedTimings;
   private Draws draws = new Draws(MOST_KEPT_BYTES);
   private boolean keepsOrder;
   private @Nullable RandomGenerator random;
 
   /**
-   * One statement's random numbers and orders of rows, which do not depend on what else a replay
-   * runs.
+   * One statement's random numbers, orders of rows and timings, which do not depend on what else a
+   * replay runs.
    */
   public static final class Draws {
     private byte @Nullable [] seed;
     private final long roomBytes;
     private @Nullable KeptAnswers answers;
+    private @Nullable LongArrayList timings;
     private boolean hasEnded;
     private boolean hasMadeNames;
     private int namesFound;
@@ -54,6 +56,7 @@ public final class Inputs {
 
   void rewind() {
     usedIds = 0;
+    usedTimings = 0;
     random = null;
     draws.answers = null;
   }
@@ -79,6 +82,7 @@ public final class Inputs {
   /** A statement begins again. */
   public void drawFrom(Draws statement) {
     draws = statement;
+    usedTimings = 0;
     random = null;
     if (draws.answers != null) {
       draws.answers.rewind();
@@ -95,6 +99,16 @@ public final class Inputs {
       draws.namesFound = names;
     }
     return draws.namesFound;
+  }
+
+  long reportedMillis(long takenMillis) {
+    if (draws.timings == null || (usedTimings == 0 && !draws.hasEnded)) {
+      draws.timings = new LongArrayList();
+    }
+    if (usedTimings == draws.timings.size()) {
+      draws.timings.add(takenMillis);
+    }
+    return draws.timings.getLong(usedTimings++);
   }
 
   void noteNewNames() {

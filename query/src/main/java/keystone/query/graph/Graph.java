@@ -1,5 +1,6 @@
 package keystone.query.graph;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
@@ -163,6 +164,11 @@ public interface Graph {
 
   /** When the transaction began. A replay gives the same answer. */
   Instant transactionTime();
+
+  /** The time to report for work that has taken so long. A replay gives the same answer. */
+  default long reportedMillis(Duration taken) {
+    return taken.toMillis();
+  }
 
   /** When the running statement began. A replay gives the same answer. */
   Instant statementTime();

@@ -142,7 +142,7 @@ final class GdsProcedures {
             call.name(0),
             (long) graph.vertices().size(),
             graph.edgeCount(),
-            Duration.between(start, execution.realTime()).toMillis()));
+            execution.graph().reportedMillis(Duration.between(start, execution.realTime()))));
   }
 
   private static Stream<List<Object>> list(Call call) {

@@ -58,8 +58,8 @@ final class GdsRun {
     Instant computed = execution.realTime();
     List<Object> row = new ArrayList<>(summary);
     row.addFirst(writes.getAsLong());
-    row.add(Duration.between(start, computed).toMillis());
-    row.add(Duration.between(computed, execution.realTime()).toMillis());
+    row.add(execution.graph().reportedMillis(Duration.between(start, computed)));
+    row.add(execution.graph().reportedMillis(Duration.between(computed, execution.realTime())));
     row.add(settings.complete());
     return Stream.of(row);
   }

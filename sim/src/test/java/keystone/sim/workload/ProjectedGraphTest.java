@@ -58,6 +58,17 @@ final class ProjectedGraphTest {
   }
 
   @Test
+  void aReplayReportsTheTimesOfTheFirstRun() {
+    replayed(
+        List.of(
+            "CALL gds.graph.project('g', '*', '*')",
+            "CALL gds.wcc.write('g', {writeProperty: 'part'})"),
+        () -> {});
+
+    assertThat(cluster.run(1, "MATCH (v:V) RETURN count(v.part)")).isEqualTo("[2]");
+  }
+
+  @Test
   void aReplayFindsTheGraphThatItHasDropped() {
     cluster.run(0, PROJECT);
     replayed(List.of(WRITE.formatted("out"), DROP), () -> {});
