@@ -252,8 +252,17 @@ final class PutBackTest {
       if (isNew) {
         running.start();
       }
-      running.catchUp();
-      return true;
+      // The cluster may drop a checkpoint during a step. A follower that runs takes another.
+      for (int tries = 1; ; tries++) {
+        try {
+          running.catchUp();
+          return true;
+        } catch (BulkException e) {
+          if (tries == 3 || !String.valueOf(e.getMessage()).contains("no longer has")) {
+            throw e;
+          }
+        }
+      }
     });
     follower = running;
   }
