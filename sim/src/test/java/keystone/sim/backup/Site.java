@@ -86,7 +86,10 @@ final class Site {
 
   final MemoryBlobStore bucket;
   private final Estate estate;
-  private final Levels build;
+
+  /** A command is of the release after the cluster's, if there is one. */
+  private final Levels ofCommands;
+
   private final Simulation simulation;
   private final Observer observer = Observer.withoutChecks();
   private final List<Statements> proxies = new ArrayList<>();
@@ -105,7 +108,7 @@ final class Site {
 
   private Site(
       Estate estate, long seed, MemoryBlobStore bucket, HistorySettings history, Levels build) {
-    this.build = build;
+    this.ofCommands = new Levels(build.oldest(), Math.min(build.newest() + 1, Level.NEWEST));
     this.estate = estate;
     this.bucket = bucket;
     simulation = estate.newSimulation(seed);
@@ -117,7 +120,7 @@ final class Site {
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.useBucket(bucket);
-    watcher = simulation.newProcess("watcher", build);
+    watcher = simulation.newProcess("watcher", ofCommands);
     directory = new HistoryClient(watcher, watcher, cluster.directoryAddresses(), () -> 0);
     cluster.machines().forEach(machine -> machine.restartAs(build));
     until(this::isWhole);
@@ -529,7 +532,7 @@ final class Site {
   }
 
   private SimProcess newProcess() {
-    return simulation.newProcess("command-" + commands++, build);
+    return simulation.newProcess("command-" + commands++, ofCommands);
   }
 
   private <T> T inSession(SimProcess process, Function<ClusterSession, T> work) {

@@ -24,6 +24,8 @@ import keystone.sim.cluster.Machine;
 import keystone.wire.history.FeedKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The change feed as users turn it on and read it. */
 final class ChangeFeedTest {
@@ -233,9 +235,13 @@ final class ChangeFeedTest {
     assertThatThrownBy(() -> bare.run(0, ALTER + "'FULL'")).hasMessageContaining("--history");
   }
 
-  @Test
-  void aCursorFromBeforeAnUpgradeGivesTheSameEventsAfterIt() {
-    CalmCluster old = CalmCluster.ofSecondLevel(2, SETTINGS);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCursorFromBeforeAnUpgradeGivesTheSameEventsAfterIt(boolean isOfLastRelease) {
+    CalmCluster old =
+        isOfLastRelease
+            ? CalmCluster.beforeUpgrade(2, SETTINGS)
+            : CalmCluster.ofSecondLevel(2, SETTINGS);
     old.run(0, ALTER + "'FULL'");
     String query =
         "CALL db.cdc.query('%s', [{select: 'e'}, {select: 'expiry'}]) YIELD id RETURN id";

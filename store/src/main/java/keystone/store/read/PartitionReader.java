@@ -89,6 +89,7 @@ public final class PartitionReader {
       attempt = newAttempt(task, fetches, sampled);
       attempt.run();
     }
+    task.youngPages = fetches.youngPages();
     if (task.attempts++ == 0 && ++firstAttempts % READS_PER_HEAT_SAMPLE == 0) {
       sampleLists(task, fetches);
     }
@@ -125,7 +126,7 @@ public final class PartitionReader {
     ReadSpec spec = task.request.spec();
     if (!spec.isScan()) {
       long lists = spec instanceof ReadSpec.Expand hop ? ListChoice.of(hop).mask() : ListMask.ROWS;
-      tiers.listHeat().sample(lists, task.partitions.length, fetches.youngPages());
+      tiers.listHeat().sample(lists, task.partitions.length, task.youngPages);
     }
   }
 

@@ -23,6 +23,7 @@ public final class ReadTask {
   long replyBytes;
   int attempts;
   int coldReads;
+  int youngPages;
   long wantedBytes;
   @Nullable BooleanSupplier isTimeUp;
   boolean besideTeams;

@@ -65,7 +65,7 @@ final class ShortcutTest {
 
     assertThat(Objects.requireNonNull(reply).rows().size()).isEqualTo(5000);
     int pages = EDGES / Chunk.MAX_ROWS;
-    assertThat(Objects.requireNonNull(task.fetches).youngPages()).isBetween(pages, 200 * pages);
+    assertThat(task.youngPages).isBetween(pages, 200 * pages);
   }
 
   @Test
