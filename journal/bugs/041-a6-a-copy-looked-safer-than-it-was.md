@@ -28,3 +28,6 @@ checkpoint. Times before the latest checkpoint are not audited. The time for whi
 again when every member restarts.
 
 **Tests.** `CopySafetyTest`, and the broken variants K19c, K21a and K21b.
+
+**A test that depended on luck.** At level 3, `CopySafetyTest` allowed the lag to be 30 s too high, for the time between the checkpoint and the first write
+that the copy lacks. That time depends on the follower's threads, and was once 31 s. The bound is now the checkpoint's own age.

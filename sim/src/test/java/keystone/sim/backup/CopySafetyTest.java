@@ -90,8 +90,11 @@ final class CopySafetyTest {
     site.restartMembers();
 
     long ageMillis = Duration.between(first, site.now()).toMillis();
+    long checkpointAgeMillis =
+        site.now().toEpochMilli() - site.history().listed().getLast().timeMillis();
     assertThat(site.followers().getFirst().lagMillis())
-        .isBetween(ageMillis - 2_000, ageMillis + (level == Level.THIRD ? 30_000 : 2_000));
+        .isBetween(
+            ageMillis - 2_000, (level == Level.THIRD ? checkpointAgeMillis : ageMillis) + 2_000);
   }
 
   @Test
