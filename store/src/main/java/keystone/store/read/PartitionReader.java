@@ -91,7 +91,7 @@ public final class PartitionReader {
     }
     task.youngPages = fetches.youngPages();
     if (task.attempts++ == 0 && ++firstAttempts % READS_PER_HEAT_SAMPLE == 0) {
-      sampleLists(task, fetches);
+      sampleLists(task);
     }
     task.partial = attempt.partial();
     if (fetches.wantedCount() == 0) {
@@ -122,7 +122,7 @@ public final class PartitionReader {
     return sampled;
   }
 
-  private void sampleLists(ReadTask task, Fetches fetches) {
+  private void sampleLists(ReadTask task) {
     ReadSpec spec = task.request.spec();
     if (!spec.isScan()) {
       long lists = spec instanceof ReadSpec.Expand hop ? ListChoice.of(hop).mask() : ListMask.ROWS;
