@@ -72,6 +72,7 @@ product as it is now.
 
 | Entry | Subject |
 |---|---|
+| [memory-ledger](memory-ledger.md) | One ledger for a storage node's working heap |
 | [segment-format](segment-format.md) | The segment format and the read path |
 | [time-layout](time-layout.md) | Laying segments out by time, and the merge policies that were compared |
 | [tiers](tiers.md) | What memory should hold, and surviving a storm of cold reads |
