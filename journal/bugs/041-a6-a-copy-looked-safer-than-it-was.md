@@ -31,3 +31,5 @@ again when every member restarts.
 
 **A test that depended on luck.** At level 3, `CopySafetyTest` allowed the lag to be 30 s too high, for the time between the checkpoint and the first write
 that the copy lacks. That time depends on the follower's threads, and was once 31 s. The bound is now the checkpoint's own age.
+On a crowded machine, its case of damage failed too. Simulated time runs on while a command's workers wait for a core, so the day's reading had happened before the damage.
+A new follower now meets the damage, and gets as many rounds as it needs. So no test holds a follower to mending within 30 s.

@@ -2,6 +2,7 @@ package keystone.sim.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -49,8 +50,16 @@ final class CopySafetyTest {
 
     victims.forEach(damage ? this::damage : object -> copy.delete(object.name()).join());
     assertThatThrownBy(this::check).isInstanceOf(BulkException.class);
-    estate.runFor(Duration.ofSeconds(30));
-    run(follower::catchUp);
+    // The first may already have read the copy back, which it does once a day.
+    Follower mender = damage ? site.newFollower(site.bucket, copy, Progress.SILENT) : follower;
+    if (damage) {
+      run(mender::start);
+    }
+    // A round's pause goes by how long the last one took, and so by the test's threads.
+    do {
+      estate.runFor(Duration.ofSeconds(30));
+      run(mender::catchUp);
+    } while (catchThrowable(this::check) instanceof BulkException);
 
     assertThat(check()).isEqualTo(latest);
     assertThat(site.followers().getFirst().restorable()).isTrue();
