@@ -67,7 +67,9 @@ public final class FeedEvents {
       String from, ChangeFeed.Shard shard, FeedAccess access, Predicate<Author> showsMetadataOf) {
 
     FeedEvents events = new FeedEvents(access, showsMetadataOf, from, shard);
-    return Stream.iterate(events.next(), Optional::isPresent, _ -> events.next())
+    // It must not keep the event that it has given, which nothing charges for.
+    return Stream.generate(events::next)
+        .takeWhile(Optional::isPresent)
         .map(Optional::orElseThrow)
         .onClose(events.records::close);
   }

@@ -13,8 +13,10 @@ import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Feed;
+import keystone.query.execution.Memory;
 import keystone.query.graph.ChangeEvent;
 import keystone.query.graph.ChangeFeed;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures of the change feed. */
@@ -97,21 +99,36 @@ final class FeedProcedures {
   private static Stream<List<?>> ofShard(Call call) {
     Stream<ChangeEvent> events =
         selected(call, new ChangeFeed.Shard(call.integer(2, 0), call.integer(3, 1)));
-    List<ChangeEvent> held = new ArrayList<>(1);
-    return events.gather(
-        Gatherer.<ChangeEvent, List<?>>ofSequential(
-            (_, next, rows) -> {
-              held.add(next);
-              return held.size() == 1 || rows.push(markedRow(held.removeFirst(), next));
-            },
-            (_, rows) -> held.forEach(last -> rows.push(markedRow(last, null)))));
+    List<Unmarked> held = new ArrayList<>(2);
+    Memory.Reservation memory = call.execution().reserve();
+    return events
+        .map(Unmarked::new)
+        .gather(
+            Gatherer.<Unmarked, List<?>>ofSequential(
+                (_, next, rows) -> {
+                  memory.resize(Footprint.of(next.row));
+                  held.add(next);
+                  return held.size() == 1 || rows.push(held.removeFirst().markedBy(next));
+                },
+                (_, rows) -> {
+                  memory.release();
+                  held.forEach(last -> rows.push(last.markedBy(null)));
+                }))
+        .onClose(memory::release);
   }
 
-  private static List<Object> markedRow(ChangeEvent event, @Nullable ChangeEvent next) {
-    List<Object> row = new ArrayList<>(row(event));
-    row.add(event.transaction());
-    row.add(next == null || next.txId() != event.txId());
-    return row;
+  /** An event's row, which waits until the next one shows whether it ends its transaction. */
+  private record Unmarked(List<Object> row, long txId, String transaction) {
+    Unmarked(ChangeEvent event) {
+      this(FeedProcedures.row(event), event.txId(), event.transaction());
+    }
+
+    List<Object> markedBy(@Nullable Unmarked next) {
+      List<Object> marked = new ArrayList<>(row);
+      marked.add(transaction);
+      marked.add(next == null || next.txId != txId);
+      return marked;
+    }
   }
 
   private static List<Object> row(ChangeEvent event) {
