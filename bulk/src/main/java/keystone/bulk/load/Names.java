@@ -47,9 +47,14 @@ final class Names {
             : PropertyMap.EMPTY.with(token, target.leaseIds(1));
   }
 
-  /** The hidden properties of a new vertex with a key, besides its marks. */
+  /** The hidden properties of a new vertex whose id may have been used, besides its marks. */
   PropertyMap creationStamp() {
     return stamp;
+  }
+
+  /** Whether a key that the label generates may be that of a deleted vertex. */
+  boolean hadKey(int label) {
+    return catalog.hadKey(label);
   }
 
   /** Empty if the vertices have the hidden properties that they need behind the fence. */

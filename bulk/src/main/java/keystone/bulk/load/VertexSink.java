@@ -77,7 +77,7 @@ record VertexSink(
       for (int mark : own.marks) {
         SpilledProperties.writeTrue(out, mark);
       }
-      if (own.key != Catalog.UNKNOWN) {
+      if (own.key != Catalog.UNKNOWN || names.hadKey(own.token)) {
         SpilledProperties.write(out, names.creationStamp());
       }
       rows.endWithout(own.key, out, start, row);

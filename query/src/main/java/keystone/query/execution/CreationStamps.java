@@ -31,17 +31,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Vertices get stamps only once the property has a name, which the first statement that needs
  * them or frees a key makes. So whoever uses a key again knows the name.
+ *
+ * <p>A label without a present or former key needs none, since it generates no id twice. But it may
+ * generate one that a vertex had under a key that was dropped. So such vertices share a stamp that
+ * is not stored, and that no keyed vertex has.
  */
 public final class CreationStamps {
   private static final long NONE = -1;
   private static final long ABSENT = -2;
+  private static final long GENERATED = -3;
 
   /** Starts the text of a value that has a stamp in it. No key has half of a surrogate pair. */
   private static final String PACKED = String.valueOf(Character.MIN_LOW_SURROGATE);
 
   record Stamped(VertexId vertex, long stamp) {
     VertexId packed() {
-      return stamp == NONE
+      return stamp == GENERATED
           ? vertex
           : VertexId.of(vertex.label(), PACKED + stamp + " " + ElementIds.of(vertex));
     }
@@ -49,7 +54,7 @@ public final class CreationStamps {
     static Stamped unpacked(VertexId value) {
       String text = value.text();
       if (text == null || !text.startsWith(PACKED)) {
-        return new Stamped(value, NONE);
+        return new Stamped(value, GENERATED);
       }
       int space = text.indexOf(' ');
       return new Stamped(
@@ -93,7 +98,7 @@ public final class CreationStamps {
       VertexId vertex = was.vertex;
       boolean alive =
           !entities.isDeleted(vertex)
-              && stampIn(entities.row(vertex), execution.catalog()) == was.stamp;
+              && stampOf(vertex, entities.row(vertex), execution.catalog()) == was.stamp;
       unpacked.put(value, alive ? vertex : entities.standInFor(was));
     }
     return replaced(columns, unpacked);
@@ -103,7 +108,7 @@ public final class CreationStamps {
     Set<VertexId> all = new LinkedHashSet<>();
     Vertices.forEach(execution, columns, all::add, _ -> {});
     Catalog catalog = execution.catalog();
-    // A label whose key has been dropped since has none of its old vertices.
+    // A packed value has a text, even if its label's key has been dropped since.
     return all.stream()
         .filter(vertex -> vertex.text() != null || catalog.hasOrHadKey(vertex.label()))
         .toList();
@@ -121,7 +126,8 @@ public final class CreationStamps {
           execution.open(spec, ReadInput.of(VertexColumn.of(some.toArray(VertexId[]::new))))) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {
           for (int row = 0; row < rows.groupCount(); row++) {
-            stamps.put(some.get(rows.input(row)), stampIn(rows.property(0).get(row)));
+            VertexId vertex = some.get(rows.input(row));
+            stamps.put(vertex, stampBy(vertex, rows.property(0).get(row), execution.catalog()));
           }
         }
       }
@@ -129,13 +135,16 @@ public final class CreationStamps {
     return stamps;
   }
 
-  public static long stampIn(PropertyMap row, Catalog catalog) {
-    return stampIn(row.get(token(catalog)));
+  static long stampOf(VertexId vertex, PropertyMap row, Catalog catalog) {
+    return stampBy(vertex, row.get(token(catalog)), catalog);
   }
 
-  /** What the value of the property says. */
-  public static long stampIn(@Nullable Object property) {
-    return property instanceof Long stamp ? stamp : NONE;
+  /** A vertex's stamp, given its value of the property. */
+  public static long stampBy(VertexId vertex, @Nullable Object property, Catalog catalog) {
+    if (property instanceof Long stamp) {
+      return stamp;
+    }
+    return catalog.hasOrHadKey(vertex.label()) ? NONE : GENERATED;
   }
 
   private static Column[] replaced(Column[] columns, Map<VertexId, VertexId> replacements) {

@@ -355,7 +355,7 @@ public final class Entities {
           vertex,
           rows.isNew(vertex)
               ? execution.graph().newId()
-              : CreationStamps.stampIn(row(vertex), execution.catalog()));
+              : CreationStamps.stampOf(vertex, row(vertex), execution.catalog()));
     }
   }
 

@@ -442,7 +442,7 @@ public final class Execution implements Environment, AutoCloseable {
 
   @Override
   public boolean succeedsProjected(VertexId vertex) {
-    long stamp = CreationStamps.stampIn(entities().row(vertex), catalog());
+    long stamp = CreationStamps.stampOf(vertex, entities().row(vertex), catalog());
     long count = successorTests.values().stream().filter(test -> test.test(vertex, stamp)).count();
     if (count > 0 && count < successorTests.size()) {
       throw new KeystoneException(

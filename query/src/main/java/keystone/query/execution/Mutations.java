@@ -134,7 +134,12 @@ public final class Mutations {
       }
     }
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
-    writes.putVertex(vertex, keyed ? keyedRow(vertex, row) : row);
+    if (keyed) {
+      writes.putVertex(vertex, keyedRow(vertex, row));
+    } else {
+      // After a release, a generated key may be that of a deleted vertex.
+      writes.putVertex(vertex, execution.catalog().hadKey(vertex.label()) ? stamped(row) : row);
+    }
     unique.creating(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
@@ -156,7 +161,7 @@ public final class Mutations {
           writes.patchVertex(vertex, withMark(PropertyMap.EMPTY, carrier, label, true));
         }
       }
-      long own = CreationStamps.stampIn(entities.row(vertex), execution.catalog());
+      long own = CreationStamps.stampOf(vertex, entities.row(vertex), execution.catalog());
       moved.put(new CreationStamps.Stamped(vertex, own), entities.replacements.count());
     }
     delete(vertex, 0);

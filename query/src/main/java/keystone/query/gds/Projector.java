@@ -118,7 +118,8 @@ public final class Projector {
               members.set(
                   add(
                       rows.vertices().get(row),
-                      CreationStamps.stampIn(rows.property(0).get(row)))));
+                      CreationStamps.stampBy(
+                          rows.vertices().get(row), rows.property(0).get(row), catalog))));
     }
     memory.grow(members.size() / Byte.SIZE);
     return members;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import keystone.model.catalog.FormerKey;
 import keystone.proxy.access.Identity;
 import keystone.runtime.Fiber;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +44,39 @@ final class ProjectedGraphTest {
                 0, "CALL gds.degree.write('g', {writeProperty: 'd'}) YIELD nodePropertiesWritten"))
         .isEqualTo("[2]");
     assertThat(cluster.run(1, "MATCH (v:V) RETURN sum(v.d)")).isEqualTo("[1.0]");
+  }
+
+  @Test
+  void aVertexThatIsMadeAfterItsLabelsKeyIsDroppedIsAnotherOne() {
+    projectAccountsFrom(0);
+    cluster.run(0, "MATCH (a:Account) DELETE a");
+    cluster.run(0, "DROP CONSTRAINT ids");
+    assertNewAccountsAreNotProjected();
+  }
+
+  @Test
+  void soIsOneThatIsMadeAfterItIsReleased() {
+    projectAccountsFrom(FormerKey.FIRST_GENERATED);
+    cluster.run(0, "MATCH (a:Account) DELETE a");
+    cluster.run(0, "CALL keystone.releaseKey('ids')");
+    assertNewAccountsAreNotProjected();
+  }
+
+  private void projectAccountsFrom(long firstId) {
+    cluster.run(0, "CREATE CONSTRAINT ids FOR (a:Account) REQUIRE a.id IS UNIQUE");
+    cluster.run(0, "UNWIND range(0, 299) AS i CREATE (:Account {id: i + %d})".formatted(firstId));
+    cluster.run(0, "CALL gds.graph.project('g', 'Account', '*')");
+  }
+
+  private void assertNewAccountsAreNotProjected() {
+    cluster.run(0, "UNWIND range(1, 20) AS i CREATE (:Account)");
+    assertThat(
+            cluster.run(
+                0, "CALL gds.wcc.stream('g') YIELD nodeId RETURN count(gds.util.asNode(nodeId))"))
+        .isEqualTo("[0]");
+    cluster.run(0, "CALL gds.wcc.write('g', {writeProperty: 'ring'})");
+    assertThat(cluster.run(0, "MATCH (a:Account) RETURN count(*), count(a.ring)"))
+        .isEqualTo("[20, 0]");
   }
 
   @Test
