@@ -100,6 +100,24 @@ final class MemoryAccountingTest {
   }
 
   @Test
+  void aSearchKeepsOnlyTheWordsOfItsSample() {
+    database.run("CREATE FULLTEXT INDEX subjects FOR ()-[e:SENT]-() ON EACH [e.subject]");
+    database.run("CREATE FULLTEXT INDEX bodies FOR (m:Mail) ON EACH [m.body]");
+    database.run(
+        "UNWIND range(1, 70) AS i CREATE ()-[:SENT {subject: 'report ' + i, file: $blank + i}]->(:Mail {body: 'report' + $blank + i})",
+        Map.of("blank", " ".repeat(256 << 10)));
+    database.limitMemory(12 << 20);
+
+    assertThat(
+            database
+                .run(
+                    "CALL db.index.fulltext.queryRelationships('subjects', '7') YIELD relationship RETURN size(relationship.file)")
+                .rows())
+        .containsExactly(List.of((256L << 10) + 1));
+    assertThat(database.run("CALL db.index.fulltext.queryNodes('bodies', '7')").rows()).hasSize(1);
+  }
+
+  @Test
   void iterateCopiesNoParameterForEachRow() {
     Map<String, Long> table = new HashMap<>();
     LongStream.range(0, 50_000).forEach(i -> table.put("k" + i, i));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import keystone.cypher.function.Environment;
 import keystone.model.ErrorCode;
@@ -118,13 +119,28 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** As {@link #open(ReadSpec, ReadInput)}, with another guess than that vertices are found. */
   public Read open(ReadSpec spec, ReadInput input, Guess likely) {
-    if (spec.isScan() && SortedScan.isNeededFor(spec, scanOrder())) {
-      // A second pass would see what the statement has written since the first.
-      long windowBytes =
-          mayWrite ? Long.MAX_VALUE : Math.min(MAX_SCAN_WINDOW_BYTES, graph.memoryLimitBytes() / 8);
-      return new SortedScan(this, spec, this::openUnsorted, windowBytes);
-    }
-    return open(graph::open, spec, input, likely);
+    return spec.isScan() && SortedScan.isNeededFor(spec, scanOrder())
+        ? sorted(spec, this::scanOrder)
+        : open(graph::open, spec, input, likely);
+  }
+
+  /** Starts a scan that decides values, which must not depend on whether the statement writes. */
+  public Read openInReadersOrder(ReadSpec scan) {
+    return SortedScan.isNeededFor(scan, readersScanOrder())
+        ? sorted(scan, this::readersScanOrder)
+        : open(graph::open, scan, ReadInput.NONE, guess);
+  }
+
+  private Read sorted(ReadSpec scan, Supplier<ScanOrder> order) {
+    // A second pass would see what the statement has written since the first.
+    long windowBytes =
+        mayWrite ? Long.MAX_VALUE : Math.min(MAX_SCAN_WINDOW_BYTES, graph.memoryLimitBytes() / 8);
+    return new SortedScan(this, scan, order, windowBytes);
+  }
+
+  /** The order that the user's scans have in a statement that only reads. */
+  public ScanOrder readersScanOrder() {
+    return new ScanOrder(catalog(), graph.visibility(), false);
   }
 
   public ScanOrder scanOrder() {

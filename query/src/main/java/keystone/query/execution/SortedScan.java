@@ -2,7 +2,7 @@ package keystone.query.execution;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import keystone.model.VertexId;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
@@ -22,7 +22,7 @@ final class SortedScan implements Read {
 
   private final Execution execution;
   private final ReadSpec whole;
-  private final Function<ReadSpec, Read> open;
+  private final Supplier<ScanOrder> currentOrder;
   private final long windowBytes;
   private final Memory.Reservation memory;
   private List<Place> places = new ArrayList<>();
@@ -41,9 +41,9 @@ final class SortedScan implements Read {
     }
   }
 
-  SortedScan(Execution execution, ReadSpec scan, Function<ReadSpec, Read> open, long windowBytes) {
+  SortedScan(Execution execution, ReadSpec scan, Supplier<ScanOrder> order, long windowBytes) {
     this.execution = execution;
-    this.open = open;
+    this.currentOrder = order;
     this.windowBytes = windowBytes;
     memory = execution.reserve();
     wantedRows = scan.limit().enoughRows();
@@ -92,9 +92,9 @@ final class SortedScan implements Read {
 
   private void pass() {
     keepFirst(0);
-    ScanOrder order = execution.scanOrder();
+    ScanOrder order = currentOrder.get();
     Place firstDropped = null;
-    try (Read read = open.apply(whole)) {
+    try (Read read = execution.openUnsorted(whole)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         take(rows, order, firstDropped);
         while (places.size() > 1

@@ -13,7 +13,6 @@ import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.search.Search;
@@ -39,6 +38,10 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
       return !Words.textsOf(values.get(field)).isEmpty();
     }
 
+    boolean hasText() {
+      return IntStream.range(0, values.size()).anyMatch(this::has);
+    }
+
     /** Whether the index covers it. An empty list counts as one of strings. */
     boolean isCovered() {
       return IntStream.range(0, values.size())
@@ -54,11 +57,12 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
   }
 
   /**
-   * The first documents in an order that depends only on the data.
+   * What the first documents tell of the rest.
    *
+   * @param documentsByField how many of them have each field
    * @param share about how much of the corpus they are
    */
-  record Sample(List<Document> documents, double share) {}
+  record Sample(int[] documentsByField, double share) {}
 
   static List<Corpus> allOf(Execution execution, Index index) {
     Catalog catalog = execution.graph().draftCatalog();
@@ -77,39 +81,73 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
   /** Visits at least the documents that have some terms. */
   void forEachCandidate(TermQuery terms, Consumer<Document> visitor) {
     Search search = searchFor(terms);
-    scan(search.asFilter(), Limit.NONE, visitor);
+    // A hit that is an edge takes its row along.
+    Projection whole = index.onEdges() ? Projection.EVERYTHING : indexedProperties();
+    scan(search.asFilter(), Limit.NONE, whole, visitor);
     if (terms.holds(_ -> false)) {
       // Index files list only rows with a text.
       for (int property : search.properties()) {
         if (property != Filter.KEY) {
-          scan(new Filter(property, Comparison.EQUAL, List.of()), Limit.NONE, visitor);
+          scan(new Filter(property, Comparison.EQUAL, List.of()), Limit.NONE, whole, visitor);
         }
       }
     }
   }
 
-  Sample sample() {
+  /**
+   * Visits the first documents in an order that depends only on the data and on the user's sight,
+   * some perhaps twice. It keeps none of them, and an edge comes without its row.
+   */
+  Sample sample(Consumer<Document> visitor) {
     // Storage may also give rows without text, or whose text is hidden from the user.
     for (long asked = SAMPLE_SIZE + SAMPLE_SIZE / 4; ; asked *= 8) {
-      List<Document> found = new ArrayList<>();
+      Sampler sampler = new Sampler(visitor);
       long given =
           scan(
               searchFor(TermQuery.all()).asFilter(),
               new Limit(asked, Limit.ANY_ORDER, false, true),
-              document -> {
-                if (found.size() <= SAMPLE_SIZE
-                    && IntStream.range(0, document.values.size()).anyMatch(document::has)) {
-                  found.add(document);
-                }
-              });
-      if (found.size() > SAMPLE_SIZE) {
-        return new Sample(
-            found.subList(0, SAMPLE_SIZE), found.getLast().position(execution.scanOrder()));
-      }
-      if (given < asked) {
-        return new Sample(found, 1);
+              indexedProperties(),
+              sampler::offer);
+      if (sampler.count > SAMPLE_SIZE || given < asked) {
+        return new Sample(sampler.documentsByField, sampler.share);
       }
     }
+  }
+
+  /** The document after the sample's last tells how far the sample reaches. */
+  private final class Sampler {
+    private final Consumer<Document> visitor;
+    private final int[] documentsByField = new int[index.properties().size()];
+    private int count;
+    private double share = 1;
+
+    Sampler(Consumer<Document> visitor) {
+      this.visitor = visitor;
+    }
+
+    void offer(Document document) {
+      if (count > SAMPLE_SIZE || !document.hasText()) {
+        return;
+      }
+      if (count++ == SAMPLE_SIZE) {
+        share = document.position(execution.readersScanOrder());
+        return;
+      }
+      for (int field = 0; field < documentsByField.length; field++) {
+        documentsByField[field] += document.has(field) ? 1 : 0;
+      }
+      visitor.accept(document);
+    }
+  }
+
+  private List<Integer> storedProperties() {
+    return Search.storedProperties(index, labelOrType, execution.graph().draftCatalog());
+  }
+
+  private Projection indexedProperties() {
+    int[] tokens =
+        storedProperties().stream().mapToInt(token -> Math.max(token, Catalog.UNKNOWN)).toArray();
+    return new Projection(true, index.onEdges(), tokens, false, false);
   }
 
   private Search searchFor(TermQuery terms) {
@@ -117,22 +155,18 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
   }
 
   /** Returns how many rows it visited. */
-  private long scan(Filter filter, Limit limit, Consumer<Document> visitor) {
-    List<Integer> properties =
-        Search.storedProperties(index, labelOrType, execution.graph().draftCatalog());
-    int[] tokens =
-        properties.stream().mapToInt(token -> Math.max(token, Catalog.UNKNOWN)).toArray();
+  private long scan(Filter filter, Limit limit, Projection projection, Consumer<Document> visitor) {
+    List<Integer> properties = storedProperties();
     List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
     ReadSpec spec =
         index.onEdges()
-            ? new ReadSpec.EdgeScan(labelOrType, true, all, limit, Projection.EVERYTHING)
-            : new ReadSpec.Scan(
-                labelOrType, all, limit, new Projection(true, false, tokens, false, false));
+            ? new ReadSpec.EdgeScan(labelOrType, true, all, limit, projection)
+            : new ReadSpec.Scan(labelOrType, all, limit, projection);
     long count = 0;
-    try (Read read = execution.open(spec, ReadInput.NONE)) {
+    try (Read read = execution.openInReadersOrder(spec)) {
       for (Rows rows; count < limit.rows() && (rows = read.next()) != null; ) {
         for (int row = 0; row < rows.size() && count < limit.rows(); row++, count++) {
-          Document document = documentAt(rows, row, properties);
+          Document document = documentAt(rows, row, properties, projection.wholeRows());
           execution.checkpointAt(row);
           document.values.forEach(execution::checkpointIfLarge);
           visitor.accept(document);
@@ -142,12 +176,14 @@ record Corpus(Execution execution, Index index, int labelOrType, List<Filter> fi
     return count;
   }
 
-  private Document documentAt(Rows rows, int row, List<Integer> properties) {
+  private Document documentAt(Rows rows, int row, List<Integer> properties, boolean isWhole) {
     VertexId vertex = rows.vertices().get(row);
     List<@Nullable Object> values = new ArrayList<>(properties.size());
     if (index.onEdges()) {
-      PropertyMap stored = rows.wholeRows().get(row);
-      properties.forEach(token -> values.add(stored.get(token)));
+      PropertyMap stored = isWhole ? rows.wholeRows().get(row) : PropertyMap.EMPTY;
+      for (int field = 0; field < properties.size(); field++) {
+        values.add(isWhole ? stored.get(properties.get(field)) : rows.property(field).get(row));
+      }
       return new Document(
           new EdgeValue(
               rows.edgeIds().getLong(row), labelOrType, rows.starts().get(row), vertex, stored),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -45,6 +46,7 @@ public final class FullTextSearch {
   private final Pace pace;
   private final List<FieldWords> wordsByField;
   private final List<Corpus.Document> documents = new ArrayList<>();
+  private final BitSet candidates = new BitSet();
   private final Set<Object> elements = new HashSet<>();
   private final Memory.Reservation memory;
   private long wordBytes;
@@ -84,24 +86,24 @@ public final class FullTextSearch {
     List<Corpus.Sample> samples = new ArrayList<>();
     List<Runnable> reads = new ArrayList<>();
     for (Corpus corpus : Corpus.allOf(execution, index)) {
-      reads.add(
-          () -> corpus.forEachCandidate(query.terms, candidate -> add(candidate, query.terms)));
-      reads.add(() -> samples.add(corpus.sample()));
+      reads.add(() -> corpus.forEachCandidate(query.terms, this::addCandidate));
+      reads.add(() -> samples.add(corpus.sample(this::addSampled)));
     }
     execution.sideBySide(1, reads);
-    samples.forEach(
-        sample -> sample.documents().forEach(document -> add(document, TermQuery.all())));
     Scoring.Score score =
         new Scoring(execution, query, ofIndex, documents, wordsByField, populationBy(samples))
             .of(query.query, 1);
+    int scored = 0;
     Comparator<VertexId> vertices = execution.vertexOrder();
     PriorityQueue<Hit> queue =
         new PriorityQueue<>(
             Comparator.comparingDouble(Hit::score)
                 .reversed()
                 .thenComparing(Hit::element, (a, b) -> Values.order(a, b, vertices)));
-    for (int document = 0; document < documents.size(); document++) {
-      execution.checkpointAt(document);
+    for (int document = candidates.nextSetBit(0);
+        document >= 0;
+        document = candidates.nextSetBit(document + 1)) {
+      execution.checkpointAt(scored++);
       documents.get(document).values().forEach(execution::checkpointIfLarge);
       Hit hit = new Hit(documents.get(document).element(), score.of(document));
       if (!Float.isNaN(hit.score)) {
@@ -118,11 +120,22 @@ public final class FullTextSearch {
     return best;
   }
 
-  /**
-   * Adds a document if it is new, and has some terms. Which other rows storage proposes varies, so
-   * they must not count towards any score.
-   */
-  private void add(Corpus.Document document, TermQuery needed) {
+  /** Which other rows storage proposes varies, so they must not count towards any score. */
+  private void addCandidate(Corpus.Document document) {
+    boolean hasTerms = readWords(document);
+    if (endDocument(document, hasTerms && document.isCovered())) {
+      candidates.set(documents.size() - 1);
+    }
+  }
+
+  /** One with the terms comes as a candidate too. Any other is no hit, so only its words stay. */
+  private void addSampled(Corpus.Document document) {
+    boolean hasTerms = readWords(document);
+    var _ = endDocument(new Corpus.Document(document.element(), List.of()), !hasTerms);
+  }
+
+  /** Takes a document in hand. Returns whether it has the terms that a hit needs. */
+  private boolean readWords(Corpus.Document document) {
     Set<TermQuery.Has> found = Collections.newSetFromMap(new IdentityHashMap<>(2));
     for (int at = 0; at < fields.size(); at++) {
       int field = at;
@@ -141,8 +154,12 @@ public final class FullTextSearch {
             });
       }
     }
-    boolean kept =
-        needed.holds(found::contains) && document.isCovered() && elements.add(document.element());
+    return query.terms.holds(found::contains);
+  }
+
+  /** Keeps the document in hand if it counts, and is new. Returns whether it did. */
+  private boolean endDocument(Corpus.Document document, boolean counts) {
+    boolean kept = counts && elements.add(document.element());
     wordsByField.forEach(field -> field.endDocument(kept));
     chargeWords();
     if (kept) {
@@ -150,6 +167,7 @@ public final class FullTextSearch {
       memory.grow(
           DOCUMENT_BYTES + Footprint.of(document.element()) + Footprint.of(document.values()));
     }
+    return kept;
   }
 
   private void checkpoint() {
@@ -174,10 +192,7 @@ public final class FullTextSearch {
         Arrays.setAll(
             population,
             field ->
-                population[field]
-                    + Math.round(
-                        sample.documents().stream().filter(each -> each.has(field)).count()
-                            / sample.share()));
+                population[field] + Math.round(sample.documentsByField()[field] / sample.share()));
       }
     }
     return population;

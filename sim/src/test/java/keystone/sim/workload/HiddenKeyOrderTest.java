@@ -114,6 +114,26 @@ final class HiddenKeyOrderTest {
   }
 
   @Test
+  void aStatementThatWritesGetsTheScoresOfOneThatReads() {
+    db.root(
+        "UNWIND range(23, 150) AS i CREATE (:Customer {ssn: 1000 * i, rank: i, note: 'w' + i % 7 + left(' a b c d e', i % 11)})",
+        CUSTOMERS + "CREATE (c)-[:WROTE {note: c.note}]->(c)",
+        "CREATE FULLTEXT INDEX letters FOR ()-[w:WROTE]-() ON EACH [w.note]",
+        "GRANT WRITE ON GRAPH * TO ana",
+        "CREATE (:Alert {score: 0})");
+
+    for (String search : List.of("Nodes('notes', 'w1')", "Relationships('letters', 'w1')")) {
+      String hits = "CALL db.index.fulltext.query" + search + " YIELD score ";
+      for (String user : List.of("root", "ana")) {
+        assertThat(db.as(user, hits + "CREATE (:Alert {score: score}) RETURN score"))
+            .as(user + " " + search)
+            .matches("(\\[[\\d.]+]){18}")
+            .isEqualTo(db.as(user, hits + "RETURN score"));
+      }
+    }
+  }
+
+  @Test
   void norDoesTheOrderOfRowsThatWereNotSorted() {
     String ranks = "RETURN c.rank SKIP 0 LIMIT 30";
     String rows = db.as("ana", CUSTOMERS + ranks);
