@@ -340,7 +340,7 @@ public final class StoredHistory {
 
   private RestorePoint reach(Entry base, Entry end) {
     Description description = describe(base);
-    if (isMixedByEarlierRelease(description, end)) {
+    if (isMixedByEarlierRelease(description, end) && !isDatedByFastClock(base, end)) {
       throw RestorePoint.otherHistory(description, end.timeMillis());
     }
     List<Entry> earlier =
@@ -359,6 +359,16 @@ public final class StoredHistory {
     return base.lineage().equals(Lineage.UNKNOWN)
         && base.timeMillis() > end.timeMillis() + Dating.ROUGHNESS_MILLIS
         && !hasRunHere(end.layout().clusterId());
+  }
+
+  /**
+   * Such a checkpoint is dated after its own upload. So is any in a store whose clock is slow, but
+   * one of another history reached the copy after the epochs that it does not lead to.
+   */
+  private static boolean isDatedByFastClock(Entry base, Entry end) {
+    long uploadedMillis = base.object().modifiedEpochMillis();
+    return base.timeMillis() > uploadedMillis + Dating.ROUGHNESS_MILLIS
+        && uploadedMillis < end.object().modifiedEpochMillis();
   }
 
   private RestorePoint follow(
