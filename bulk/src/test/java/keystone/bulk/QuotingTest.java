@@ -1,10 +1,13 @@
 package keystone.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +91,24 @@ final class QuotingTest extends ImportFixture {
   @Test
   void withTabsQuotesEncloseACellToo() throws IOException {
     assertThat(graphOf("id\ttitle\n1\t\"Heroes\"\n")).containsExactly("A(id=1){title='Heroes'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\"b", "27\"", "\"a\", b"})
+  void theFirstRowOfAFileWithoutAHeaderMayHaveEscapes(String text) throws IOException {
+    readWith(new ReadOptions.Choices(null, null, true));
+    String rows = "1,\"%s\"\n2,\"x\"\n".formatted(text.replace("\"", "\\\""));
+    nodes("A=" + file("header.csv", "id,note\n") + "," + file("part-0.csv", rows));
+    load();
+    assertThat(cluster.graph())
+        .containsExactly("A(id=1){note='" + text + "'}", "A(id=2){note='x'}");
+  }
+
+  @Test
+  void nothingIsEscapedIfQuotesAreText() throws IOException {
+    ReadOptions.Choices escapes = new ReadOptions.Choices(null, null, true);
+    reading = new ReadOptions(UTF_8, null, false, NumberStyle.PLAIN, Set.of(), 0, escapes, false);
+    assertThat(graphOf("id,note\n1,\"a\\\"b\"\n")).containsExactly("A(id=1){note='\"a\\\"b\"'}");
   }
 
   @Test

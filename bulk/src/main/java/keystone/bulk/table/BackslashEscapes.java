@@ -19,15 +19,24 @@ final class BackslashEscapes extends Reader {
   }
 
   private final Reader text;
-  private final CsvTable.Format format;
+  private final char delimiter;
+  private final boolean padded;
   private final char[] input = new char[8 << 10];
   private final StringBuilder output = new StringBuilder();
   private int handedOut;
   private Place place = Place.CELL_START;
 
-  BackslashEscapes(Reader text, CsvTable.Format format) {
+  BackslashEscapes(Reader text, char delimiter, boolean padded) {
     this.text = text;
-    this.format = format;
+    this.delimiter = delimiter;
+    this.padded = padded;
+  }
+
+  /** The same for a file's first record, which is read before its format is known. */
+  static String resolve(String record, char delimiter) {
+    BackslashEscapes escapes = new BackslashEscapes(Reader.nullReader(), delimiter, true);
+    record.chars().forEach(c -> escapes.place = escapes.take((char) c));
+    return escapes.output.toString();
   }
 
   /** Whether the text has a backslash before a quote, which no flag explains. */
@@ -67,14 +76,14 @@ final class BackslashEscapes extends Reader {
       output.append(c == '"' ? '"' : '\\');
     }
     output.append(c);
-    boolean endsCell = c == format.delimiter() || c == '\n' || c == '\r';
+    boolean endsCell = c == delimiter || c == '\n' || c == '\r';
     return switch (place) {
       case AFTER_BACKSLASH -> Place.QUOTED;
       // A doubled quote closes the cell and opens it again.
       case QUOTED -> c == '"' ? Place.CELL_START : Place.QUOTED;
       case UNQUOTED -> endsCell ? Place.CELL_START : Place.UNQUOTED;
       case CELL_START -> {
-        boolean stays = endsCell || c == Preambles.MARK || (format.padded() && c <= ' ');
+        boolean stays = endsCell || c == Preambles.MARK || (padded && c <= ' ');
         yield c == '"' ? Place.QUOTED : stays ? Place.CELL_START : Place.UNQUOTED;
       }
     };

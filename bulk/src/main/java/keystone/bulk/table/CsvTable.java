@@ -155,7 +155,9 @@ final class CsvTable implements Table {
         throw new BulkException(name + " is empty: it needs at least a header line");
       }
       Reader rows =
-          options.choices().backslashEscapes() ? new BackslashEscapes(text, format) : text;
+          options.hasBackslashEscapes()
+              ? new BackslashEscapes(text, format.delimiter, format.padded)
+              : text;
       cutter = new RecordCutter(name, rows, format, line, options);
     } catch (IOException | RuntimeException e) {
       file.close();
@@ -239,7 +241,7 @@ final class CsvTable implements Table {
       }
       String record =
           Objects.requireNonNullElse(
-              FirstRecord.peek(text, options.quote(), possibleDelimiters()), first.toString());
+              FirstRecord.peek(text, options, possibleDelimiters()), first.toString());
       boolean title =
           line <= skippedLines && (earlier == null || !isPlainlyHeader(record, earlier));
       boolean blank = title || record.matches(NO_HEADER);
@@ -306,7 +308,12 @@ final class CsvTable implements Table {
       return List.of();
     }
     try {
-      return headingsIn(headerLine, separator, options);
+      return headingsIn(
+          options.hasBackslashEscapes()
+              ? BackslashEscapes.resolve(headerLine, separator)
+              : headerLine,
+          separator,
+          options);
     } catch (CsvParseException e) {
       throw new BulkException(name + ", line " + line + ": " + CsvChunk.causeOf(e), e);
     }

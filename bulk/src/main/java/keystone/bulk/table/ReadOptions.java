@@ -47,6 +47,11 @@ public record ReadOptions(
       new ReadOptions(
           StandardCharsets.UTF_8, null, null, NumberStyle.PLAIN, Set.of(), 0, Choices.NONE, false);
 
+  /** A backslash escapes only within quotes, and without quoting there are none. */
+  boolean hasBackslashEscapes() {
+    return choices.backslashEscapes && !Boolean.FALSE.equals(quoting);
+  }
+
   /** Without quoting, the second half of a character, with which no decoded cell can start. */
   char quote() {
     return Boolean.FALSE.equals(quoting) ? Character.MIN_LOW_SURROGATE : '"';
