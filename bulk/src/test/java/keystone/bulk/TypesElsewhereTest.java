@@ -68,6 +68,21 @@ class TypesElsewhereTest extends ImportFixture {
   }
 
   @Test
+  void butOnlyAConstraintThereDecidesTheTypeOfKeys() throws IOException {
+    nodes("Company:Entity=" + file("companies.csv", "id,name\nDE-1,Acme\n"));
+    load();
+
+    String accounts = "Account:Entity=" + file("accounts.csv", "id,name\n1,Ann\n");
+    nodes(accounts);
+    assertRefusal().contains("Entity.id is text in the cluster", "--type id=long");
+
+    types.put("id", "long");
+    nodes(accounts);
+    load();
+    assertThat(cluster.graph()).anyMatch(row -> row.contains("Account") && row.contains("id=1"));
+  }
+
+  @Test
   void soDoOtherFilesThatShareOnlyASecondLabel() throws IOException {
     nodes("Client:Person=" + file("clients.csv", "id,zip\n1,01067\n"));
     nodes("Lead:Person=" + file("leads.csv", "id,zip\n2,10115\n"));

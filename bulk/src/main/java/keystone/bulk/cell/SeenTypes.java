@@ -9,14 +9,19 @@ import org.jspecify.annotations.Nullable;
 public final class SeenTypes {
   private final String column;
   private final Set<Sightings> properties = new CopyOnWriteArraySet<>();
+  private final Set<Sightings> followed = new CopyOnWriteArraySet<>();
 
   /** Takes what {@code --type} calls the column. */
   public SeenTypes(String column) {
     this.column = column;
   }
 
-  public void include(Sightings property) {
+  /** The column is compared with the property. If it follows that, it also takes its type. */
+  public void include(Sightings property, boolean follows) {
     properties.add(property);
+    if (follows) {
+      followed.add(property);
+    }
   }
 
   /** As {@link Sightings#add}. */
@@ -32,7 +37,7 @@ public final class SeenTypes {
   /** The type that the stored values and the declared columns agree on, if they do. */
   public @Nullable ColumnType settledType() {
     List<ColumnType> types =
-        properties.stream().flatMap(each -> each.settledTypes().stream()).distinct().toList();
+        followed.stream().flatMap(each -> each.settledTypes().stream()).distinct().toList();
     if (types.stream().map(Sightings::familyOf).distinct().count() != 1) {
       return null;
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.CellParser;
 import keystone.bulk.cell.ColumnType;
@@ -72,13 +73,15 @@ final class Columns {
    * What a column's property holds elsewhere, under each label that all its rows have.
    *
    * @param open the user has not chosen the column's type, so the cluster must be asked
+   * @param follows passes the second labels from which it may take its type
    */
-  SeenTypes seenTypes(Owner owner, String property, Field field, boolean open) {
+  SeenTypes seenTypes(
+      Owner owner, String property, Field field, boolean open, Predicate<String> follows) {
     // The rows are then of many labels or types, and what one holds says nothing of another.
     return owner.name.isEmpty()
         ? new SeenTypes(flags.nameOf(field))
         : propertyTypes.ofColumn(
-            owner.property(property), owner.moreLabels, flags.nameOf(field), open);
+            owner.property(property), owner.moreLabels, flags.nameOf(field), open, follows);
   }
 
   /**
@@ -148,7 +151,7 @@ final class Columns {
       return IGNORED;
     }
     String property = flags.propertyOf(field);
-    SeenTypes seenTypes = seenTypes(owner, property, field, !isChosen(field));
+    SeenTypes seenTypes = seenTypes(owner, property, field, !isChosen(field), _ -> true);
     if (declared != null) {
       seenTypes.add(declared, header.file().name(), isChosen(field));
       return declared;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.SeenTypes;
@@ -36,12 +36,18 @@ final class PropertyTypes {
    *
    * @param column what {@code --type} calls it
    * @param open the user has not chosen its type, so the cluster must be asked
+   * @param follows passes the further labels from which it may take its type
    */
-  SeenTypes ofColumn(Property property, List<String> moreLabels, String column, boolean open) {
+  SeenTypes ofColumn(
+      Property property,
+      List<String> moreLabels,
+      String column,
+      boolean open,
+      Predicate<String> follows) {
     SeenTypes seen = columns.computeIfAbsent(property, _ -> new SeenTypes(column));
-    Stream.concat(Stream.of(property.owner), moreLabels.stream())
-        .forEach(
-            owner -> seen.include(of(new Property(property.ofEdges, owner, property.name), open)));
+    seen.include(of(property, open), true);
+    moreLabels.forEach(label ->
+        seen.include(of(new Property(false, label, property.name), open), follows.test(label)));
     return seen;
   }
 

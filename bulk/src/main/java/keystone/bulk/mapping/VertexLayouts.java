@@ -157,10 +157,17 @@ final class VertexLayouts {
       throw header.failure("the ids in " + id.heading() + " must be of the type long or string");
     }
     boolean chosen = declared != null && !flags.isTypedLoosely(id);
+    // Each label has keys of its own, unless a constraint on a second label spans them.
+    boolean isKey = naming != null && naming.kind() == Naming.Kind.KEY;
     SeenTypes seen =
         property == null
             ? new SeenTypes(flags.nameOf(id))
-            : columns.seenTypes(owner, property, id, !chosen);
+            : columns.seenTypes(
+                owner,
+                property,
+                id,
+                !chosen,
+                second -> !isKey || labels.namingBy(second, property) != null);
     String name = spaceName(id, owner.name(), naming);
     IdSpace space = spaces.get(name);
     if (space == null) {
