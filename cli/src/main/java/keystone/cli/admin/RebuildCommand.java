@@ -107,12 +107,29 @@ final class RebuildCommand implements Callable<Integer> {
         "%d vertices that those edges need come back with only their label and key.%n",
         plan.bareVertices().size());
     for (VertexId vertex : plan.bareVertices()) {
-      out.printf("  %s %s%n", catalog.labels().name(vertex.label()), ElementIds.of(vertex));
+      out.printf(
+          "  %s %s%s%n",
+          catalog.labels().name(vertex.label()),
+          ElementIds.of(vertex),
+          plan.keylessVertices().contains(vertex) ? " (no key, since its id was generated)" : "");
     }
     if (plan.rescaledEdges() + plan.expiredEdges() > 0) {
       out.printf(
           "A cutoff has been set since. %d edges get their times in its unit. %d more come back with a time before it, and only a restore to that time has them.%n",
           plan.rescaledEdges(), plan.expiredEdges());
+    }
+    if (!plan.timelessEdges().isEmpty()) {
+      out.printf(
+          "%d edges come back without a time, since a later cutoff would expire them by times that seem out of date. They do not expire until you give them one. They had these:%n",
+          plan.timelessEdges().size());
+    }
+    for (Rebuild.TimelessEdge edge : plan.timelessEdges()) {
+      out.printf(
+          "  %s from %s to %s: %s%n",
+          catalog.types().name(edge.type()),
+          ElementIds.of(edge.start()),
+          ElementIds.of(edge.end()),
+          edge.time());
     }
     if (!catalog.uniques().isEmpty()) {
       out.printf(

@@ -411,6 +411,14 @@ public record Catalog(
 
   /** This one with no index's {@link CommonValue}. Proxies declare again those that still hold. */
   public Catalog withoutCommonValues() {
+    return with(timeProperties, indexes.stream().map(index -> index.withCommon(null)).toList());
+  }
+
+  public Catalog withTimeProperties(List<TimeProperty> times) {
+    return with(times, indexes);
+  }
+
+  private Catalog with(List<TimeProperty> times, List<Index> newIndexes) {
     return new Catalog(
         version,
         fenceVersion,
@@ -418,9 +426,9 @@ public record Catalog(
         types,
         properties,
         keys,
-        timeProperties,
+        times,
         fences,
-        indexes.stream().map(index -> index.withCommon(null)).toList(),
+        newIndexes,
         uniques,
         users,
         teams,

@@ -13,6 +13,7 @@ import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadSpec;
+import keystone.node.history.RowFitting.Origin;
 import keystone.store.column.Chunk;
 import keystone.store.job.StoredRows;
 import keystone.store.manifest.SegmentRef;
@@ -55,7 +56,7 @@ final class EdgeMending {
     return mended;
   }
 
-  /** The ends of mended edges whose own creation was lost, and which now have an empty row. */
+  /** The ends of mended edges whose own creation was lost, and which now have at most their key. */
   List<VertexId> bareVertices() {
     return bareVertices;
   }
@@ -113,7 +114,7 @@ final class EdgeMending {
     }
     changes.addAll(unflushed.values());
     unflushed.clear();
-    lost.commit(changes);
+    lost.commit(Origin.TAIL, changes);
   }
 
   private Set<VertexId> absentEnds() {

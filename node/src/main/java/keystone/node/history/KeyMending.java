@@ -13,6 +13,7 @@ import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.change.KeyUse;
 import keystone.model.change.UsedKeys;
+import keystone.node.history.RowFitting.Origin;
 import keystone.wire.history.ChangeFile;
 import keystone.wire.history.HistoryState;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,7 @@ final class KeyMending {
 
   private void flush() {
     if (!unflushed.isEmpty()) {
-      lost.commit(new ArrayList<>(unflushed));
+      lost.commit(Origin.TAIL, new ArrayList<>(unflushed));
       unflushed.clear();
     }
   }

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.column.VertexColumn;
@@ -19,6 +20,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.node.history.RowFitting.Origin;
 import keystone.runtime.Fiber;
 import keystone.store.Store;
 import keystone.store.manifest.Manifest;
@@ -40,6 +42,8 @@ final class LostPartitions {
   private final Store store;
   private final HistoryUploads uploads;
   private final ClusterImage image;
+  private final RowFitting fitting;
+  private final Catalog flushedWith;
   private final IntFunction<String> prefixes;
   private final Map<Integer, Partition> lost = new TreeMap<>();
   private final List<ChangeFileRef> spills = new ArrayList<>();
@@ -53,6 +57,7 @@ final class LostPartitions {
   /**
    * Starts from the partitions as the archive has them.
    *
+   * @param flushedWith lays the rows out, and says which edges may be dropped
    * @param version no manifest or change is past it
    * @param prefixes gives a new one each time
    */
@@ -60,12 +65,16 @@ final class LostPartitions {
       Store store,
       HistoryUploads uploads,
       ClusterImage image,
+      RowFitting fitting,
+      Catalog flushedWith,
       Map<Integer, Manifest> manifests,
       long version,
       IntFunction<String> prefixes) {
     this.store = store;
     this.uploads = uploads;
     this.image = image;
+    this.fitting = fitting;
+    this.flushedWith = flushedWith;
     this.version = version;
     this.prefixes = prefixes;
     manifests.forEach((id, manifest) ->
@@ -113,17 +122,21 @@ final class LostPartitions {
                             () -> {}))));
   }
 
-  /** Moves every partition to the next version, with its share of these. */
-  void commit(List<Change> changes) {
+  /**
+   * Moves every partition to the next version, with its share of these, fitted to today's catalog.
+   */
+  void commit(Origin origin, List<Change> changes) {
     version++;
     TransactionId id = new TransactionId(NO_SESSION, version);
     Map<Integer, List<Change>> shares =
-        changes.stream().collect(groupingBy(change -> partitionOf(change.vertex())));
+        changes.stream()
+            .map(change -> fitted(change, origin))
+            .collect(groupingBy(change -> partitionOf(change.vertex())));
     for (Partition data : lost.values()) {
       List<Change> share = shares.getOrDefault(data.id(), List.of());
       data.commit(data.prepare(id, share), version);
       ManifestEdit edit =
-          Fiber.await(store.flush(data, version, prefixes.apply(data.id()), image.catalog()));
+          Fiber.await(store.flush(data, version, prefixes.apply(data.id()), flushedWith));
       data.install(requireNonNull(edit.applyTo(data.manifest())));
       if (!share.isEmpty()) {
         spill(data.id(), id, share);
@@ -141,6 +154,12 @@ final class LostPartitions {
 
   List<ChangeFileRef> spillsOf(int partition) {
     return spills.stream().filter(spill -> spill.firstPartition() == partition).toList();
+  }
+
+  private Change fitted(Change change, Origin origin) {
+    return change instanceof Change.PutVertex(var vertex, var row)
+        ? new Change.PutVertex(vertex, fitting.fitted(vertex, row, origin))
+        : change;
   }
 
   private void spill(int partition, TransactionId id, List<Change> share) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.io.ByteWriter;
+import keystone.node.history.RowFitting.Origin;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.Store;
@@ -61,8 +63,10 @@ public final class Rebuild {
    * @param point the last that the archive has of the partitions
    * @param mendedEdges how many later changes of edges the other partitions have supplied
    * @param bareVertices those that such edges need, and whose properties are lost
+   * @param keylessVertices those of them whose ids were generated, and so hold no key
    * @param rescaledEdges those whose times it has put in the unit of a later cutoff
-   * @param expiredEdges those that it cannot save from a first cutoff, or one in a new unit
+   * @param timelessEdges those that it has saved from such a cutoff by removing their times
+   * @param expiredEdges those that such a cutoff seems to be meant for
    */
   public record Plan(
       RestorePoint point,
@@ -70,7 +74,9 @@ public final class Rebuild {
       Map<Integer, Manifest> manifests,
       long mendedEdges,
       List<VertexId> bareVertices,
+      Set<VertexId> keylessVertices,
       long rescaledEdges,
+      List<TimelessEdge> timelessEdges,
       long expiredEdges) {
     /** Those that must be confirmed (B7) before it is applied. */
     public List<String> objectNames() {
@@ -82,6 +88,9 @@ public final class Rebuild {
           .toList();
     }
   }
+
+  /** An edge that comes back without the time that the archive has for it (Q8). */
+  public record TimelessEdge(VertexId start, int type, VertexId end, Object time) {}
 
   /** The store tries failed reads again. */
   public Rebuild(
@@ -121,18 +130,21 @@ public final class Rebuild {
             point, blobs, List.of(loop), settings, now.lost()::contains, this::newPrefix, _ -> {});
     Map<Integer, Manifest> archived =
         now.lost().stream().collect(Collectors.toMap(id -> id, replayed::get));
+    RowFitting fitting = new RowFitting(point.catalog(), image.catalog(), now.nextId());
+    RescaledTimes times = new RescaledTimes(point.catalog(), image.catalog());
     LostPartitions partitions =
         new LostPartitions(
             new Store(blobs, settings, loop),
             new HistoryUploads(loop, blobs),
             image,
+            fitting,
+            times.withoutLeaps(image.catalog()),
             archived,
             now.version(),
             this::newPrefix);
     StoredRows stored = new StoredRows(blobs, loop);
-    new RekeyedLabels(point.catalog(), image.catalog()).empty(partitions, archived, stored);
-    RescaledTimes times = new RescaledTimes(point.catalog(), image.catalog());
-    times.rescale(partitions, archived, stored);
+    new RekeyedLabels(fitting).empty(partitions, archived, stored);
+    times.find(partitions, archived, stored);
     EdgeMending mending = new EdgeMending(partitions, stored);
     KeyMending keys =
         new KeyMending(
@@ -145,8 +157,11 @@ public final class Rebuild {
     ReadAhead.forEach(
         new Shards(calls).archive(now, image, others, point.version()),
         file -> blobs.get(file.name(), 0, file.sizeBytes(), Replay.PATIENT),
-        (file, bytes) -> ChangeFile.read(file, bytes, _ -> true, follow.andThen(keys::follow)));
+        (file, bytes) ->
+            ChangeFile.read(
+                file, bytes, _ -> true, follow.andThen(keys::follow).andThen(times::follow)));
     mending.flush();
+    times.rescale(partitions);
     keys.finish();
     Map<Integer, Manifest> manifests = partitions.finish();
     List<Description> checkpoints =
@@ -163,7 +178,11 @@ public final class Rebuild {
             manifests,
             mending.mended(),
             mending.bareVertices(),
+            mending.bareVertices().stream()
+                .filter(vertex -> !fitting.hasKeyInId(vertex, Origin.TAIL))
+                .collect(Collectors.toSet()),
             times.rescaledEdges(),
+            times.timelessEdges(),
             times.expiredEdges()));
   }
 
