@@ -31,7 +31,7 @@ for the vertices of others.
 path's steps are added long after their terms. Taking the traits from the clause's text leaves nothing to forget.
 
 **Cost.** None for a statement without a guard, but for one lookup a step when it is planned. With one, `max()` of a key and `ORDER BY key LIMIT`
-read the whole label, its `MATCH` is not joined with the next, and a guard within `all()` over a path no longer prunes the search.
+read the whole label, its `MATCH` is not joined with the next (nor, after a write, with the one before), and a guard within `all()` over a path no longer prunes the search.
 
 **Tests.** `EffectsTest` puts a guard at every position of generated statements, and runs them on proxies with batches of 1, 2 and 8,192 rows
 and on Neo4j with APOC. `known-answers.txt` has the finds.

@@ -21,6 +21,6 @@ any other procedure it is everything, and only its own arguments count. Such a t
 clauses, by its plan, and then overdraws. Keystone does not imitate that, so the test asks Neo4j for those with a subquery for each row.
 
 **Cost.** A statement that reads what it writes runs those clauses row by row. Their vertices are still fetched a batch at a time, but a `MATCH`
-among them takes a round for each row: 20,000 debits took about 4 s that way, and 0.4 s in a batch. A term that is tested after its `MATCH` cannot use an index. Other statements are planned as before.
+among them takes a round for each row: 20,000 debits took about 4 s that way, and 0.4 s in a batch. [A later fix](041-b2-late-terms-lost-their-lookups.md) lets such terms find vertices again. Other statements are planned as before.
 
 **Tests.** `EffectsTest`, with `RandomDebits`, and `known-answers.txt`.

@@ -125,6 +125,11 @@ final class Effects {
     return createsDynamic || writesDynamicLabels();
   }
 
+  /** The vertices and values that are in scope after these clauses. */
+  Set<String> bound() {
+    return bound;
+  }
+
   List<Assignment.SetLabels> labelChanges() {
     return labelChanges;
   }

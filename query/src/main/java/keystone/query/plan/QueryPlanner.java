@@ -84,7 +84,7 @@ final class QueryPlanner {
             new DynamicClausePlanner(builder).plan(create);
         case Clause.Match match -> match(match, rest, turns);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
-        case Clause.With(var items, var where) when items.equals(Turns.EVERYTHING) ->
+        case Clause.With(var items, var where) when items.equals(LateTerms.EVERYTHING) ->
             builder.filter(where);
         case Clause.With with -> with(with, rest);
         case Clause.Return last -> new ProjectionPlanner(builder, last.projection()).plan(null);
@@ -207,10 +207,17 @@ final class QueryPlanner {
           && rest.peek() instanceof Clause.Match next
           && !readsLate(next)
           && !turns.startAt(next)
-          && joined.size() < MOST_JOINED_MATCHES
-          && MatchPattern.canJoin(joined, next)) {
-        joined.add(next);
+          && joined.size() < MOST_JOINED_MATCHES) {
+        // After a write, a guard may also have to test the rows that enter its MATCH.
+        List<Clause> parts =
+            builder.pipeline.duties().hasWritten() ? List.of(next) : LateTerms.guardsLast(next);
+        if (!(parts.getFirst() instanceof Clause.Match plain
+            && MatchPattern.canJoin(joined, plain))) {
+          break;
+        }
+        joined.add(plain);
         rest.remove();
+        parts.stream().skip(1).forEach(rest::addFirst);
       }
       match(builder, joined);
       return;

@@ -4,11 +4,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import keystone.cypher.ast.BinaryOperator;
+import java.util.function.Predicate;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
-import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Only clauses that read what the call writes take turns. The others still share their rounds.
  */
 final class Turns {
-  /** Makes a WITH that only filters. */
-  static final Projection EVERYTHING = Projection.of(true, List.of());
-
   private final Builder builder;
   private final List<Clause> clauses = new ArrayList<>();
   // For each clause that reads what a call writes, the last such call.
@@ -40,8 +36,9 @@ final class Turns {
 
   Turns(Builder builder, List<Clause> written) {
     this.builder = builder;
-    for (Clause clause : written.reversed()) {
-      if (!ahead.isEmpty() && !passesRowsOn(clause)) {
+    for (int at = written.size() - 1; at >= 0; at--) {
+      Clause clause = written.get(at);
+      if (ahead.isEmpty() || !passesRowsOn(clause)) {
         ahead.clear();
         onTheWay.clear();
       }
@@ -49,8 +46,8 @@ final class Turns {
         addCall(clause);
       } else if (ahead.isEmpty()) {
         clauses.add(clause);
-      } else if (clause instanceof Clause.Match match && !match.optional()) {
-        addSplit(match);
+      } else if (clause instanceof Clause.Match match) {
+        addMatch(match, written.subList(0, at));
       } else {
         add(clause, effects().addAll(List.of(clause)));
       }
@@ -103,25 +100,53 @@ final class Turns {
         .toList();
   }
 
-  /** Whether it calls a procedure that writes, by itself or as all that a subquery writes. */
+  /** Whether it calls a procedure that writes, by itself or in a subquery without batches. */
   private static boolean isWritingCall(Clause clause) {
     return switch (clause) {
       case Clause.CallProcedure call -> call.procedure().access() == Procedure.Access.WRITE;
       case Clause.CallSubquery call ->
           call.batching() == null
-              && call.query() instanceof Query.Single(var body)
-              && body.stream().anyMatch(Turns::isWritingCall)
-              && body.stream().allMatch(each -> isWritingCall(each) || !Mentions.of(each).writes);
+              && Mentions.of(call).procedures.stream()
+                  .anyMatch(each -> each.access() == Procedure.Access.WRITE)
+              && Mentions.of(withoutCalls(call)).procedures.stream()
+                  .noneMatch(Procedure::administers);
       default -> false;
     };
+  }
+
+  /** A subquery that also writes by itself, without its writing calls. */
+  private static @Nullable Clause otherWrites(Clause call) {
+    Clause rest = call instanceof Clause.CallSubquery subquery ? withoutCalls(subquery) : null;
+    return rest != null && Mentions.of(rest).writes ? rest : null;
+  }
+
+  private static Clause withoutCalls(Clause.CallSubquery call) {
+    Query query =
+        switch (call.query()) {
+          case Query.Single body -> withoutCalls(body);
+          case Query.Union(boolean all, var parts) ->
+              new Query.Union(all, parts.stream().map(Turns::withoutCalls).toList());
+        };
+    return new Clause.CallSubquery(
+        call.optional(), call.importing(), call.imports(), query, call.batching());
+  }
+
+  private static Query.Single withoutCalls(Query.Single body) {
+    return new Query.Single(
+        body.clauses().stream()
+            .filter(each -> !(each instanceof Clause.CallProcedure && isWritingCall(each)))
+            .map(each -> each instanceof Clause.CallSubquery inner ? withoutCalls(inner) : each)
+            .toList());
   }
 
   /** Whether Neo4j would pass each row on before it takes the next. */
   private boolean passesRowsOn(Clause clause) {
     if (isWritingCall(clause)) {
-      return Mentions.of(clause).procedures.stream().noneMatch(Procedures::movesElements);
+      Clause rest = otherWrites(clause);
+      return Mentions.of(clause).procedures.stream().noneMatch(Procedures::movesElements)
+          && !effects().addAll(onTheWay).disturbs(argumentsOf(clause))
+          && (rest == null || mayJoinTheWay(rest));
     }
-    onTheWay.addFirst(clause);
     boolean streams =
         switch (clause) {
           case Clause.With(Projection items, _) ->
@@ -133,22 +158,35 @@ final class Turns {
           case Clause.CallSubquery call when call.batching() != null -> false;
           default -> Mentions.of(clause).procedures.stream().noneMatch(Procedure::administers);
         };
-    return streams && Effects.areIndependent(builder.context, builder.scope, onTheWay);
+    return streams && mayJoinTheWay(clause);
+  }
+
+  private boolean mayJoinTheWay(Clause clause) {
+    onTheWay.addFirst(clause);
+    return Effects.areIndependent(builder.context, builder.scope, onTheWay);
   }
 
   /**
    * What a procedure reads by itself, it reads in turn. So does all of a subquery that calls one.
    */
   private void addCall(Clause clause) {
+    Clause rest = otherWrites(clause);
+    if (ahead.isEmpty() && rest != null) {
+      onTheWay.add(rest);
+    }
+    ahead.add(clause);
+    add(clause, argumentsOf(clause));
+    if (Mentions.of(clause).procedures.stream().noneMatch(Procedures::changesOneProperty)) {
+      ahead.removeLast();
+    }
+  }
+
+  private Effects argumentsOf(Clause clause) {
     Effects reads = effects();
     if (clause instanceof Clause.CallProcedure call) {
       call.arguments().forEach(reads::add);
     }
-    ahead.add(clause);
-    add(clause, reads);
-    if (Mentions.of(clause).procedures.stream().noneMatch(Procedures::changesOneProperty)) {
-      ahead.removeLast();
-    }
+    return reads;
   }
 
   private void add(Clause clause, Effects reads) {
@@ -159,46 +197,15 @@ final class Turns {
     }
   }
 
-  /** One match must see the calls for those before it, so such terms are tested after the MATCH. */
-  private void addSplit(Clause.Match match) {
-    List<Expression> early = new ArrayList<>();
-    List<Expression> late = new ArrayList<>();
-    for (Expression term : Expressions.conjuncts(match.where())) {
-      (lastToDisturb(effects().add(term)) == null ? early : late).add(term);
-    }
-    if (late.isEmpty()
-        || (early.isEmpty() && late.stream().allMatch(term -> findsItsVertex(term, match)))
-        || !match.patterns().stream().allMatch(path -> path.selector().keepsAll())) {
-      add(match, effects().addAll(List.of(match)));
-      return;
-    }
-
-    // A guard comes after the other terms of its MATCH.
-    List<Expression> guards =
-        Expressions.conjuncts(match.where()).stream()
-            .filter(term -> Mentions.of(term).unrepeatable)
-            .toList();
-    early.removeAll(guards);
-    late.removeAll(guards);
-    late.addAll(guards);
-    for (Clause part :
-        List.of(
-            new Clause.With(EVERYTHING, allOf(late)),
-            new Clause.Match(false, match.patterns(), allOf(early)))) {
+  private void addMatch(Clause.Match match, List<Clause> earlier) {
+    Predicate<Expression> isDisturbed = term -> lastToDisturb(effects().add(term)) != null;
+    List<Clause> parts =
+        Expressions.conjuncts(match.where()).stream().anyMatch(isDisturbed)
+            ? new LateTerms(builder, effects().addAll(earlier).bound(), isDisturbed).split(match)
+            : List.of(match);
+    for (Clause part : parts.reversed()) {
       add(part, effects().addAll(List.of(part)));
     }
-  }
-
-  /** Whether it tests only the one vertex of a MATCH, which its pattern does not find. */
-  private boolean findsItsVertex(Expression term, Clause.Match match) {
-    PathPattern first = match.patterns().getFirst();
-    String node = first.nodes().getFirst().variable();
-    return match.patterns().size() == 1
-        && first.links().isEmpty()
-        && first.nodes().getFirst().properties() == null
-        && Mentions.of(term).variables.stream()
-            .allMatch(
-                name -> name.equals(node) || builder.context.isData(new Expression.Variable(name)));
   }
 
   private @Nullable Clause lastToDisturb(Effects reads) {
@@ -210,9 +217,5 @@ final class Turns {
 
   private Effects effects() {
     return new Effects(builder.context, builder.scope);
-  }
-
-  private static @Nullable Expression allOf(List<Expression> terms) {
-    return terms.isEmpty() ? null : Expressions.join(BinaryOperator.AND, terms);
   }
 }
