@@ -12,6 +12,7 @@ import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.OwnerRecord;
 import keystone.wire.settings.SettingsStatus;
 import org.junit.jupiter.api.Test;
@@ -24,12 +25,18 @@ final class NoProxyTest {
   }
 
   private static boolean isServingWith(KnownProxy.Standing standing) throws IOException {
+    return reportOf(List.of(), standing).serving();
+  }
+
+  /** Of a cluster with one proxy, and no partition. */
+  static StatusReport reportOf(List<NodeInfo> nodes, KnownProxy.Standing standing)
+      throws IOException {
     List<KnownProxy> proxies = List.of(new KnownProxy(Address.loopback(7687), standing, 1));
     ClusterImage image =
         new ClusterImage(
             1,
             1,
-            List.of(),
+            nodes,
             List.of(),
             Catalog.EMPTY,
             proxies,
@@ -55,6 +62,6 @@ final class NoProxyTest {
             LevelSupport.of(Level.NEWEST, 0, List.of()),
             SettingsStatus.NONE,
             List.of());
-    return StatusReport.of(status, null, null).serving();
+    return StatusReport.of(status, null, null);
   }
 }

@@ -10,21 +10,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** Captures what simulated proxies write to the audit log. */
+/** Captures what simulated processes write to the audit log. */
 final class AuditLog {
   private AuditLog() {}
 
   static String during(Runnable work) {
+    return during(LoggerFactory.getLogger(Audit.class), work);
+  }
+
+  static String ofMembersDuring(Runnable work) {
+    return during(LoggerFactory.getLogger("Audit"), work);
+  }
+
+  private static String during(Logger logger, Runnable work) {
     try {
-      return capture(work);
+      return capture(logger, work);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
   }
 
   /** Simulations log nothing, and the simple logger has no setter for its level. */
-  private static String capture(Runnable work) throws ReflectiveOperationException {
-    Logger logger = LoggerFactory.getLogger(Audit.class);
+  private static String capture(Logger logger, Runnable work) throws ReflectiveOperationException {
     Field level = logger.getClass().getDeclaredField("currentLogLevel");
     level.setAccessible(true);
     int usualLevel = level.getInt(logger);
