@@ -11,7 +11,8 @@ nothing at all. Nodes at the least heap had up to 446 MB live after a full colle
 
 `MemoryLedger` gives the memory out, and `WorkingMemory` has the shares. A user claims once, for the most that it can need, and never waits while it holds
 a claim, so there is no deadlock. Large background jobs may take only half, which leaves room for a flush. A read of pages under 1 MiB makes no claim:
-it counts against a fixed share, as before, so the main job's reads pay nothing.
+it counts against a fixed share, as before, so the main job's reads pay nothing. While the bucket is out of reach, one large read at a time
+[goes beyond the ledger](bugs/041-c3-large-rows-waited-out-an-outage.md).
 
 A flush used to reckon that any row might be half as large as its memory table. It would then have claimed 200 MiB for a table of small edges, and waited
 for merges. A table now keeps its largest entry and sixteen sums of its patches, which bound its rows.

@@ -63,10 +63,11 @@ final class SimCluster {
     SimDisk disk = simulation.newDisk();
     SimProcess process;
     StorageNode node;
+    @Nullable Store store;
     long diskDelayNanos;
     boolean blobsReachable = true;
     MemoryBlobStore bucket = blobs;
-    BiFunction<BlobStore, SimProcess, BlobStore> blobLayers = (store, _) -> store;
+    BiFunction<BlobStore, SimProcess, BlobStore> blobLayers = (inner, _) -> inner;
     @Nullable Exception failure;
 
     Machine(String name) {
@@ -94,6 +95,7 @@ final class SimCluster {
       BlobStore view =
           blobLayers.apply(bucket.through(task -> whenBlobsReachable(run, blobThread, task)), run);
       NodeProfile profile = new NodeProfile(name, zone, new Address(name, 1), new Address(name, 2));
+      store = new Store(view, storeSettings, run);
       StorageNode.Host host =
           new StorageNode.Host(
               run,
@@ -101,7 +103,7 @@ final class SimCluster {
               disk,
               task -> run.schedule(diskDelayNanos, () -> diskThread.execute(task)),
               view,
-              new Store(view, storeSettings, run),
+              store,
               CoreLoad.Meter.IDLE,
               cause -> {
                 failure = cause;

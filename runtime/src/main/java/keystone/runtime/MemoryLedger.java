@@ -50,19 +50,58 @@ public final class MemoryLedger {
     return new Share(new Pool(setAside(ownBytes)));
   }
 
+  /** Returns those that it has granted, to be told outside the lock. */
+  private List<Claim> grantWaiting(Pool own) {
+    List<Claim> granted = new ArrayList<>(0);
+    for (Pool pool : List.of(own, common)) {
+      while (!pool.waiting.isEmpty() && pool.fits(pool.waiting.getFirst().bytes)) {
+        Claim first = pool.waiting.getFirst();
+        first.leaveQueues();
+        first.takeFrom(pool);
+        granted.add(first);
+      }
+    }
+    return granted;
+  }
+
   /** One kind of user. */
   public final class Share {
     private final Pool own;
+    private boolean mayOverdraw;
 
     private Share(Pool own) {
       this.own = own;
+    }
+
+    /**
+     * While it may, one claim at a time is granted whatever its size, and whoever holds the common
+     * part. That covers claims that are waiting already.
+     */
+    public void setMayOverdraw(boolean may) {
+      List<Claim> woken;
+      synchronized (MemoryLedger.this) {
+        if (may == mayOverdraw) {
+          return;
+        }
+        mayOverdraw = may;
+        own.waiting.clear();
+        common.waiting.stream()
+            .filter(claim -> claim.own.equals(own) && mayUseOwn(claim.bytes))
+            .forEach(own.waiting::add);
+        woken = grantWaiting(own);
+      }
+      woken.forEach(claim -> claim.settled.complete(null));
+    }
+
+    private boolean mayUseOwn(long bytes) {
+      return mayOverdraw || bytes <= own.sizeBytes;
     }
 
     /** The claim may have to wait. Close it either way. */
     public Claim claim(long bytes) {
       Claim claim = new Claim(own, bytes);
       synchronized (MemoryLedger.this) {
-        boolean isSmall = bytes <= own.sizeBytes;
+        boolean isSmall = mayUseOwn(bytes);
         if (isSmall && own.waiting.isEmpty() && own.fits(bytes)) {
           claim.takeFrom(own);
         } else if (common.waiting.isEmpty() && common.fits(bytes)) {
@@ -144,19 +183,12 @@ public final class MemoryLedger {
     }
 
     private void hold(long newBytes) {
-      List<Claim> woken = new ArrayList<>(0);
+      List<Claim> woken;
       synchronized (MemoryLedger.this) {
         leaveQueues();
         source.usedBytes += newBytes - heldBytes;
         heldBytes = newBytes;
-        for (Pool pool : List.of(own, common)) {
-          while (!pool.waiting.isEmpty() && pool.fits(pool.waiting.getFirst().bytes)) {
-            Claim first = pool.waiting.getFirst();
-            first.leaveQueues();
-            first.takeFrom(pool);
-            woken.add(first);
-          }
-        }
+        woken = grantWaiting(own);
       }
       settled.complete(null);
       woken.forEach(claim -> claim.settled.complete(null));

@@ -46,6 +46,21 @@ final class MemoryLedgerTest {
   }
 
   @Test
+  void aShareOverdrawsByOneClaimAndOnlyWhileItMay() {
+    var _ = other.claim(80);
+    List<Claim> claims = List.of(other.claim(50), one.claim(50), one.claim(50), one.claim(50));
+
+    one.setMayOverdraw(true);
+    assertThat(claims).map(Claim::isWaiting).containsExactly(true, false, true, true);
+    claims.get(1).close();
+    assertThat(claims).map(Claim::isWaiting).containsExactly(true, false, false, true);
+
+    one.setMayOverdraw(false);
+    claims.get(2).close();
+    assertThat(claims.getLast().isWaiting()).isTrue();
+  }
+
+  @Test
   void whatIsHeldNeverExceedsItAndEveryClaimIsServed() {
     SplittableRandom random = new SplittableRandom(1);
     List<Claim> open = new ArrayList<>();

@@ -31,4 +31,12 @@ public record WorkingMemory(
         ledger.newShare(sizeBytes / 24),
         ledger.newShare(sizeBytes / 16));
   }
+
+  /**
+   * Jobs and history keep their claims for as long as they wait for the bucket, but make no copies
+   * of rows meanwhile. Cached rows must still be read, so one read at a time then passes them.
+   */
+  public void setBucketOutOfReach(boolean isOutOfReach) {
+    largeRows.setMayOverdraw(isOutOfReach);
+  }
 }
