@@ -15,6 +15,7 @@ import keystone.model.catalog.ConstraintType;
 import keystone.model.catalog.Unique;
 import keystone.model.change.KeyUse;
 import keystone.proxy.records.KeyedBuilds;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.CommandResult;
@@ -66,7 +67,7 @@ public final class UniqueBuilds {
       UniqueCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
     int id = declare(declaration, sender);
     try {
-      join(id);
+      finish(id);
       return id;
     } finally {
       release(id);
@@ -82,7 +83,7 @@ public final class UniqueBuilds {
     KeyUse.Build build = new KeyUse.Build(id, declaration.name());
     try {
       commit.accept(build);
-      join(id);
+      finish(id);
     } catch (KeystoneException e) {
       if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
         // It may have been ready for a moment, or be begun anew by a rebuild.
@@ -129,8 +130,32 @@ public final class UniqueBuilds {
     }
   }
 
-  /** Works on a constraint until it is ready. */
+  /**
+   * Works on a constraint that another statement has declared, until it is ready.
+   *
+   * @throws StaleSnapshot if it fails for what may have been put right before this statement began
+   */
   void join(int id) {
+    boolean wasDoomed = mayBeDoomed(id);
+    try {
+      finish(id);
+    } catch (KeystoneException e) {
+      throw wasDoomed && e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED
+          ? new StaleSnapshot(ErrorCode.CONFLICT, "An earlier build of the constraint has failed")
+          : e;
+    }
+  }
+
+  /** Whether some proxy has found duplicates, and has yet to drop the constraint. */
+  private boolean mayBeDoomed(int id) {
+    try {
+      return finders.reasonFor(id, statement) != null;
+    } catch (KeystoneException _) {
+      return true;
+    }
+  }
+
+  private void finish(int id) {
     Unique joined = administration.latestCatalog().unique(id);
     try {
       build(id, joined != null && joined.isRestoring() ? joined.state() : Unique.State.BUILDING);

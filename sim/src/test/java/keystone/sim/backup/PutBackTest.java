@@ -258,7 +258,8 @@ final class PutBackTest {
           running.catchUp();
           return true;
         } catch (BulkException e) {
-          if (tries == 3 || !String.valueOf(e.getMessage()).contains("no longer has")) {
+          if (tries == 3
+              || !String.valueOf(e.getMessage()).contains("no longer has the checkpoint")) {
             throw e;
           }
         }
