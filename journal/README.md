@@ -187,6 +187,7 @@ product as it is now.
 | Entry | Subject |
 |---|---|
 | [broken-rules](broken-rules.md) | Breaking protocol rules to show that the simulator notices |
+| [finds](finds/README.md) | Testers' scripts against 0.4.0 and its fixes, with their untried leads |
 | [verification](verification.md) | Checking clients' histories from outside |
 | [check-after-pacing](check-after-pacing.md) | An independent check of pacing, the bucket's lease, the directory's decisions and format levels |
 | [benchmark](benchmark.md) | Building a fair benchmark, and tuning the peers |
@@ -211,6 +212,7 @@ product as it is now.
 | [peers-with-standbys](peers-with-standbys.md) | `fraud`'s peak beside PostgreSQL with two standbys, and the first version |
 | [power-cuts](power-cuts.md) | Cuts of power on real machines, under checked load |
 | [two-billion](two-billion.md) | Two billion vertices on 96 machines |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase and request on 96 machines beside the hardware's limit, and what gives out first |
 | [wide-switches](wide-switches.md) | Ten settings in turns on 48 machines: relays lose, and speculative reads pay |
 | [crowded-hosts](crowded-hosts.md) | Why healthy nodes were benched on crowded hosts, and how silence is judged |
 | [any-two](any-two.md) | Why a write still waits for all three copies |

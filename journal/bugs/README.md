@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug of releases 0.2.0 to 0.3.1, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
+One entry for each bug of releases 0.2.0 to 0.4.0, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
 All finders were models. What is still open is in the [known issues](../../docs/known-issues.md), and [the final check](030-final-check.md) has the last runs.
 
 ## Lost, misplaced or repeated writes
@@ -418,3 +418,42 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Rushes made the simulator's closing read outgrow its limit](040-rushes-outgrew-the-closing-read.md)
 - [A check of the calls that Neo4j's libraries make](040-library-calls-checked.md)
 - [The follower, checked](follower-checked.md)
+
+## Found in release 0.4.0, and in its fixes
+
+- [A fast clock made a follower's copy pass for a mix of two histories](041-a1-a-fast-clock-passed-for-another-history.md)
+- [A version number stood for a history](041-a1-a-version-stood-for-a-history.md)
+- [A restore to a time gave an older graph](041-a2-restore-gave-an-older-graph.md)
+- [Setting `--history` back deleted all history](041-a3-shorter-history-deleted-all.md)
+- [`AlreadyApplied` was said of what was not applied](041-a4-already-applied-of-what-was-not.md)
+- [`import` dropped or erased values, and exited with 0](041-a5-import-dropped-values.md)
+- [A follower's copy looked safer than it was](041-a6-a-copy-looked-safer-than-it-was.md)
+- [A rebuild brought vertices back without their keys, and edges back expired](041-a7-a-rebuild-lost-keys-and-edges.md)
+- [The planner skipped guards, so forbidden writes committed](041-b1-guards-were-skipped.md)
+- [A procedure's arguments missed the writes of earlier rows](041-b2-arguments-missed-earlier-rows.md)
+- [Terms that were tested late lost their lookups, and some debits still overdrew](041-b2-late-terms-lost-their-lookups.md)
+- [Projected graphs were mixed up across rows and replays](041-b2-projected-graphs-were-mixed-up.md)
+- [A second label changed the type of an import's keys](041-b3-a-second-label-retyped-keys.md)
+- [`--backslash-escapes` missed a file's first row, and changed unquoted text](041-b3-backslash-escapes-missed-the-first-row.md)
+- [`import` joined edges to the wrong vertices, or skipped them](041-b3-import-joined-the-wrong-vertices.md)
+- [`import` gave a property a second type, and so loaded duplicates](041-b3-import-retyped-values.md)
+- [A dropped constraint let two serializable transactions skew](041-b4-a-dropped-constraint-let-writers-skew.md)
+- [A command confirmed a constraint or an index that it did not make](041-b5-a-command-confirmed-a-rule-that-it-did-not-make.md)
+- [A write committed after TERMINATE, or after its timeout](041-b6-writes-committed-after-the-end.md)
+- [An algorithm stored deleted vertices' results on new ones](041-b7-ids-after-a-dropped-key.md)
+- [A statement that wrote got other full-text scores](041-b8-scores-in-writes.md)
+- [`apoc.path` read its filters and lists otherwise than APOC](041-b9-filters-of-walks.md)
+- [With the feed on, small updates of one large vertex ended every node](041-c1-the-feed-of-a-large-row.md)
+- [Every catalog was a whole copy, so members could not start and proxies filled up](041-c2-catalogs-were-copied-whole.md)
+- [Cached large rows waited out an outage of the bucket](041-c3-large-rows-waited-out-an-outage.md)
+- [Many readers of large rows ended every node](041-c3-readers-of-large-rows.md)
+- [Slow readers of paths, or one `iterate`, ended a proxy](041-c4-slow-readers-of-paths.md)
+- [Members 400 ms apart never elected a leader, and a deposed leader waited for its disk](041-c5-slow-members-never-elected.md)
+- [Full-text searches, or slow readers of the feed, ended a proxy](041-clients-search-samples-and-slow-feed-readers.md)
+- [A serializable conflict told a limited user of hidden values](041-d1-conflicts-told-of-hidden-writes.md)
+- [SHOW TRANSACTIONS gave a password, and others' literals](041-d2-show-transactions-gave-a-password.md)
+- [The feed showed hidden keys, and named vertices otherwise than the graph](041-d3-the-feed-showed-hidden-keys.md)
+- [Any writer could release a key, and no release was audited](041-d4-any-writer-released-a-key.md)
+- [A spreadsheet ran cells of exports and of the shell's CSV](041-d7-spreadsheets-ran-cells.md)
+- [A replay of an algorithm failed on its own timings](041-found-a-replay-failed-on-its-timings.md)
+- [A statement failed for duplicates that had been removed before it began](041-found-a-statement-failed-for-removed-duplicates.md)
