@@ -113,6 +113,7 @@ product as it is now.
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of release 0.2.0's bugs cost in CPU and latency |
 | [cost-of-fixes-0.3.0](cost-of-fixes-0.3.0.md) | What the fixes of release 0.3.0's bugs cost |
 | [cost-of-fixes-0.3.1](cost-of-fixes-0.3.1.md) | What the fixes of release 0.3.1's bugs cost |
+| [cost-of-fixes-0.4.0](cost-of-fixes-0.4.0.md) | What the fixes of release 0.4.0's bugs cost, and the checks after them |
 | [users-promises](users-promises.md) | Where the users' pages disagreed, and which weaker promises are designs |
 | [operators-promises](operators-promises.md) | The same for the operators' pages |
 | [differential](differential.md) | Comparing generated statements with Neo4j, and the verdict on each difference |
