@@ -49,7 +49,11 @@ final class Churn {
       throws IOException {
     Progress progress = new Progress(Duration.ofSeconds(progressSeconds));
     if (target instanceof KeystoneCluster cluster) {
-      return new MovesAndBuilds(cluster::command, cluster.client(administrator), progress, report);
+      return new MovesAndBuilds(
+          cluster.commandedFrom(servers.loadCores)::command,
+          cluster.client(administrator),
+          progress,
+          report);
     }
     if (target instanceof BoltTarget proxies
         && attachedToKeystone(servers)

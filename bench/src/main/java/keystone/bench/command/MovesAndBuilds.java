@@ -4,6 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import keystone.bench.index.IndexBuilds;
 import keystone.bench.load.BoltClient;
 import keystone.bench.report.Report;
@@ -16,6 +22,8 @@ final class MovesAndBuilds implements Background {
   interface Commands {
     String run(String... words) throws IOException;
   }
+
+  private static final Progress.Moves NO_LEADER = new Progress.Moves(0, Duration.ZERO);
 
   private final Commands commands;
   private final IndexBuilds builds;
@@ -33,15 +41,18 @@ final class MovesAndBuilds implements Background {
 
   @Override
   public Watch watch() throws IOException {
-    Progress.Moves before = moves();
+    List<Progress.Moves> looks = new ArrayList<>(List.of(moves().orElse(NO_LEADER)));
+    CountDownLatch ended = new CountDownLatch(1);
+    CompletableFuture<Void> looking =
+        CompletableFuture.runAsync(() -> lookUntil(ended, looks), Thread::startVirtualThread);
     long startNanos = System.nanoTime();
     return () -> {
       long endNanos = System.nanoTime();
+      ended.countDown();
+      looking.join();
+      moves().ifPresent(looks::add);
       return progress.stalls(
-          Duration.ofNanos(endNanos - startNanos),
-          builds.longestGap(startNanos, endNanos),
-          before,
-          moves());
+          Duration.ofNanos(endNanos - startNanos), builds.longestGap(startNanos, endNanos), looks);
     };
   }
 
@@ -51,11 +62,30 @@ final class MovesAndBuilds implements Background {
     report.line(builds.stop());
   }
 
-  private Progress.Moves moves() throws IOException {
-    JsonNode cluster =
-        new ObjectMapper().readTree(commands.run("status", "--json")).path("cluster");
-    return new Progress.Moves(
-        cluster.path("movesCompleted").asLong(),
-        Duration.ofMillis(cluster.path("oldestMoveMillis").asLong()));
+  /** Each look starts a process, so it is taken only when a move could have become too old. */
+  private void lookUntil(CountDownLatch ended, List<Progress.Moves> looks) {
+    try {
+      while (!ended.await(
+          progress.untilNextLook(looks.getLast().oldest()).toNanos(), TimeUnit.NANOSECONDS)) {
+        try {
+          moves().ifPresent(looks::add);
+        } catch (IOException _) {
+          // A fault has broken in. The look at the run's end must succeed.
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Empty while the directory has no leader. */
+  private Optional<Progress.Moves> moves() throws IOException {
+    return Optional.of(
+            new ObjectMapper().readTree(commands.run("status", "--json")).path("cluster"))
+        .filter(JsonNode::isObject)
+        .map(cluster ->
+            new Progress.Moves(
+                cluster.path("movesCompleted").asLong(),
+                Duration.ofMillis(cluster.path("oldestMoveMillis").asLong())));
   }
 }

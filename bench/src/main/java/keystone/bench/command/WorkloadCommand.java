@@ -340,6 +340,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
       report.timeline(result);
     }
     report.details(result);
+    if (!servers.attach.isEmpty()) {
+      report.measuredSpan(result);
+    }
     if (faults.stream().anyMatch(Fault::isHeld)) {
       new SpanTable(report.out()).print(result.timings(), spans());
     }

@@ -26,7 +26,7 @@ final class Summary {
   private static final Pattern RUN_LOG = Pattern.compile("run-(.+)-0\\.log");
   private static final Pattern FLOOR_LOG = Pattern.compile("floor-(.+)-\\d+\\.log");
   private static final Pattern TRIAL =
-      Pattern.compile("Starting \\d+/s for (\\d+) s at epoch millisecond (\\d+)");
+      Pattern.compile("Measured for (\\d+) s from epoch millisecond (\\d+)");
   private static final Pattern VERDICT =
       Pattern.compile("keystone .*: (\\d+) traversals/s, (\\d+) writes/s.*");
   private static final Pattern FLOOR = Pattern.compile("floor: .* p99 (\\S+) ms.*");
@@ -84,7 +84,7 @@ final class Summary {
     return floor.group(1).equals("miss") ? Double.MAX_VALUE : Double.parseDouble(floor.group(1));
   }
 
-  /** The costs are those of the run's last trial. */
+  /** The costs are those of the trial that the verdict is about. */
   private void printRun(String name, String log, PrintStream out) {
     MatchResult trial = last(TRIAL, log).orElse(null);
     MatchResult verdict = last(VERDICT, log).orElse(null);

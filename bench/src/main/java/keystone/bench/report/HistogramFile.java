@@ -19,9 +19,7 @@ public final class HistogramFile {
   private HistogramFile() {}
 
   public static void write(Timings timings, Path path) throws IOException {
-    double startSeconds =
-        System.currentTimeMillis() / 1e3
-            - (double) (System.nanoTime() - timings.startNanos()) / 1e9;
+    double startSeconds = timings.startEpochMillis() / 1e3;
     try (PrintStream out = new PrintStream(Files.newOutputStream(path))) {
       HistogramLogWriter log = new HistogramLogWriter(out);
       log.outputLogFormatVersion();

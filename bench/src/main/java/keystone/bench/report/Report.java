@@ -54,6 +54,9 @@ public record Report(PrintStream out) {
       out.printf(
           "Refusals: p50 %s ms, p99 %s ms%n",
           timings.refusals().text(50), timings.refusals().text(99));
+      out.printf(
+          "Answered or refused, from when they were due: p50 %s ms, p99 %s ms%n",
+          timings.decided().text(50), timings.decided().text(99));
     }
     out.printf(
         Locale.ROOT,
@@ -92,6 +95,15 @@ public record Report(PrintStream out) {
       out.println();
     }
     result.events().forEach(out::println);
+  }
+
+  /** Tells the measured run from warm-ups, probes and sweeps, for meters on other machines. */
+  public void measuredSpan(Result result) {
+    out.printf(
+        Locale.ROOT,
+        "Measured for %.0f s from epoch millisecond %d%n",
+        Math.ceil(result.timings().playedSeconds()),
+        result.timings().startEpochMillis());
   }
 
   /** The figures that matter, in one line that scripts can match. */
@@ -133,8 +145,8 @@ public record Report(PrintStream out) {
   private void errors(Timings timings) {
     timings
         .failures()
-        .forEach(
-            (code, each) -> out.printf("  %d x %s: %.200s%n", each.count(), code, each.example()));
+        .values()
+        .forEach(each -> out.printf("  %d x %.260s%n", each.count(), each.example()));
   }
 
   private void stalls(Result result) {

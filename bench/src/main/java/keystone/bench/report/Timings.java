@@ -25,6 +25,7 @@ public final class Timings {
   private final LongArrayList acknowledgedNanos = new LongArrayList();
   private final Latencies served = new Latencies();
   private final Latencies refusals = new Latencies();
+  private final Latencies decided = new Latencies();
   private long slowestWriteNanos;
   private long firstColdAnswerNanos = Long.MAX_VALUE;
   private long slowestColdNanos;
@@ -41,7 +42,7 @@ public final class Timings {
             .max()
             .orElse(0);
     for (Schedule schedule : run) {
-      schedule.failures().forEach((code, count) -> failures.merge(code, count, Failures::plus));
+      schedule.failures().forEach((kind, count) -> failures.merge(kind, count, Failures::plus));
       for (int request = 0; request < schedule.size(); request++) {
         record(schedule, request);
       }
@@ -70,6 +71,10 @@ public final class Timings {
     if (schedule.outcome(request) == Outcome.REFUSED) {
       refusals.answered(schedule.doneNanos(request) - schedule.sentNanos(request), duringRun);
     }
+    if (stream != Traffic.COLD) {
+      boolean ended = answered || schedule.outcome(request) == Outcome.REFUSED;
+      decided.add(ended ? schedule.doneNanos(request) - startNanos - dueNanos : -1);
+    }
     if (stream == Traffic.COLD && answered) {
       firstColdAnswerNanos = Math.min(firstColdAnswerNanos, dueNanos + latencyNanos);
       slowestColdNanos = Math.max(slowestColdNanos, latencyNanos);
@@ -97,6 +102,10 @@ public final class Timings {
     return startNanos;
   }
 
+  long startEpochMillis() {
+    return System.currentTimeMillis() - (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
   public Latencies of(Traffic stream) {
     return byStream.computeIfAbsent(stream, _ -> new Latencies());
   }
@@ -116,6 +125,11 @@ public final class Timings {
   /** How long refused requests took, from their sending. */
   Latencies refusals() {
     return refusals;
+  }
+
+  /** How long clients waited for an answer or a refusal. The cold stream is left out. */
+  Latencies decided() {
+    return decided;
   }
 
   public List<Latencies> bySecond(Traffic stream) {

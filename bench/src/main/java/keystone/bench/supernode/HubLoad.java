@@ -60,10 +60,7 @@ public final class HubLoad implements AutoCloseable {
               hub.amount(edge));
     }
     generator.run(schedules, startNanos, 1);
-    schedules.forEach(schedule ->
-        schedule
-            .failures()
-            .forEach((code, failures) -> System.out.println(code + ": " + failures)));
+    schedules.forEach(schedule -> schedule.failures().values().forEach(System.out::println));
     return new Timings(schedules, startNanos, (int) (dueNanos / 1e9) + 1).of(Traffic.WRITES);
   }
 

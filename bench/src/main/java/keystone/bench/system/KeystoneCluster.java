@@ -40,6 +40,11 @@ public final class KeystoneCluster implements BoltTarget {
     this(new Launcher(Programs.launcher(), cores), folder, upFlags);
   }
 
+  /** The same cluster, for commands that are not to take the servers' cores. */
+  public KeystoneCluster commandedFrom(Cores cores) {
+    return new KeystoneCluster(launcher.on(cores), folder, upFlags);
+  }
+
   @Override
   public void prepare() throws IOException {
     up(upFlags);

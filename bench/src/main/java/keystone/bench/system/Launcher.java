@@ -18,6 +18,12 @@ public final class Launcher {
     this.cores = cores;
   }
 
+  Launcher on(Cores others) {
+    Launcher moved = new Launcher(file, others);
+    moved.built = built;
+    return moved;
+  }
+
   Cores cores() {
     return cores;
   }

@@ -33,7 +33,7 @@ public final class Schedule {
   private final Map<String, Failures> failures = new TreeMap<>();
   private int size;
 
-  /** How often an error code came, and the message of its first occurrence. */
+  /** How often a kind of error came, and the code and message of its first occurrence. */
   public record Failures(long count, String example) {
     public Failures plus(Failures other) {
       return new Failures(count + other.count, example);
@@ -128,7 +128,17 @@ public final class Schedule {
   public void failed(int request, long nowNanos, Outcome outcome, String code, String message) {
     doneNanos[request] = nowNanos;
     outcomes[request] = (byte) outcome.ordinal();
-    failures.merge(code, new Failures(1, message), Failures::plus);
+    String text = code + ": " + message;
+    failures.merge(kindOf(text), new Failures(1, text), Failures::plus);
+  }
+
+  /** Leaves out the words that hold a digit, such as ids, addresses and times. */
+  private static String kindOf(String text) {
+    StringBuilder kind = new StringBuilder(text.length());
+    for (String word : text.split(" ", -1)) {
+      kind.append(word.chars().anyMatch(Character::isDigit) ? "" : word).append(' ');
+    }
+    return kind.toString();
   }
 
   public Outcome outcome(int request) {
@@ -147,7 +157,7 @@ public final class Schedule {
     return answers.subList(answerStarts[request], answerEnds[request]);
   }
 
-  /** The failures so far, by error code. */
+  /** The failures so far. They are of one kind if they differ only in numbers. */
   public Map<String, Failures> failures() {
     return failures;
   }

@@ -45,9 +45,24 @@ class LoadGeneratorTest {
     assertThat(IntStream.range(0, 5).mapToObj(schedule::outcome))
         .containsExactly(
             Outcome.REFUSED, Outcome.ANSWERED, Outcome.UNKNOWN, Outcome.UNKNOWN, Outcome.ANSWERED);
-    assertThat(schedule.failures())
-        .containsOnlyKeys("Neo.TransientError.Busy", "Neo.DatabaseError.Commit", "connection lost");
+    assertThat(schedule.failures().values())
+        .map(each -> each.example().substring(0, each.example().indexOf(':')))
+        .containsExactlyInAnyOrder(
+            "Neo.TransientError.Busy", "Neo.DatabaseError.Commit", "connection lost");
     assertThat(latencies(schedule).millis(99)).isInfinite();
+  }
+
+  @Test
+  void refusalsWithOneCodeAreToldApartByTheirWords() {
+    Schedule schedule = new Schedule(3);
+    schedule.failed(0, 0, Outcome.REFUSED, "Busy", "No replica of 7 can answer");
+    schedule.failed(1, 0, Outcome.REFUSED, "Busy", "The proxy is full");
+    schedule.failed(2, 0, Outcome.REFUSED, "Busy", "No replica of 1f3 can answer");
+
+    assertThat(schedule.failures().values())
+        .containsExactly(
+            new Schedule.Failures(2, "Busy: No replica of 7 can answer"),
+            new Schedule.Failures(1, "Busy: The proxy is full"));
   }
 
   @Test
