@@ -8,6 +8,7 @@ import keystone.proxy.admission.TeamUsage;
 import keystone.proxy.core.ProxyCore;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.read.ReadCounts;
+import keystone.proxy.retry.Refusal;
 import keystone.proxy.transaction.Outcomes;
 import keystone.runtime.Readings;
 
@@ -76,6 +77,11 @@ final class ProxyMetrics {
     Readings.Metric errors = out.counters("proxy_errors", "Errors sent to clients.", "code");
     for (ErrorCode code : ErrorCode.values()) {
       errors.add(code.name().toLowerCase(Locale.ROOT), outcomes.failures(code));
+    }
+    Readings.Metric refusals =
+        out.counters("proxy_refusals", "Errors that told clients of an overload.", "cause");
+    for (Refusal cause : Refusal.values()) {
+      refusals.add(cause.name().toLowerCase(Locale.ROOT), outcomes.refusals(cause));
     }
     out.counter("proxy_replays", "Attempts run again at a new snapshot.", outcomes.replays());
     out.counter(

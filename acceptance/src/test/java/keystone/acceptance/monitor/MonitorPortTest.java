@@ -42,6 +42,8 @@ final class MonitorPortTest {
         .isGreaterThanOrEqualTo(5);
     assertThat(total(all, logged) - loggedBefore).isGreaterThan(2 * 5 * 1000);
     assertThat(total(all, "keystone_proxy_errors_total{code=\"arithmetic\"}")).isOne();
+    assertThat(monitors("proxy").getFirst().get("/metrics").body())
+        .contains("keystone_proxy_refusals_total{cause=\"queue_wait\"} 0");
     await(() -> total(all, "keystone_storage_copies{tier=\"resident\"}") == 3 * 16);
     assertThat(total(all, "keystone_build{version=\"" + Build.VERSION + "\"}"))
         .isEqualTo(all.size());

@@ -186,7 +186,7 @@ public final class QueryApi implements Site {
           ? transaction.rollBack(exchange)
           : transaction.serve(exchange, commits);
     } catch (KeystoneException e) {
-      proxyLoop.countError(e.code());
+      proxyLoop.countError(e);
       if (e.code() == ErrorCode.OVERLOADED) {
         Fiber.sleep(proxyLoop.restAfterRefusalNanos());
       }

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.retry.Refusal;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Stage;
 import keystone.proxy.waiting.Sweeper;
@@ -224,7 +224,7 @@ public final class Admission {
       if (flow.size() > Math.max(LEAST_WAITERS, concurrency.limit() / PLACES_PER_WAITER)
           && isOverloaded(nowNanos)) {
         noteRefusal(nowNanos);
-        throw refusal();
+        throw refusal(Refusal.QUEUE_FULL);
       }
       Waiter waiter = new Waiter(this, lifeline, nowNanos);
       FairQueue<Waiter>.Ticket ticket = enqueue(waiter);
@@ -240,7 +240,7 @@ public final class Admission {
         throw e;
       }
       if (waiter.refused) {
-        throw refusal();
+        throw refusal(Refusal.QUEUE_WAIT);
       }
       return loop.nowNanos() - waiter.sinceNanos;
     }
@@ -307,9 +307,8 @@ public final class Admission {
       }
     }
 
-    private static KeystoneException refusal() {
-      return new KeystoneException(
-          ErrorCode.OVERLOADED, "The cluster is overloaded. Nothing was applied; retry");
+    private static KeystoneException refusal(Refusal cause) {
+      return cause.failure("The cluster is overloaded. Nothing was applied; retry");
     }
   }
 }

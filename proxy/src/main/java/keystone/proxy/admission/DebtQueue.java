@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Stage;
@@ -118,9 +117,6 @@ final class DebtQueue {
     overload.refused(nowNanos);
     backoff.noteOverShare();
     account.refusals.increment();
-    return new KeystoneException(
-        ErrorCode.OVERLOADED,
-        "The team '%s' has used %s. Nothing was applied; retry"
-            .formatted(account.team().name(), account.obstacle(nowNanos)));
+    return account.refusal(nowNanos);
   }
 }

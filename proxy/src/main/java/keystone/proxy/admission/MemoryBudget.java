@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Team;
+import keystone.proxy.retry.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,10 +120,10 @@ public final class MemoryBudget {
         if (ownBytes > quotaBytes || (teamBytes > 0 && ownBytes > 2 * (totalBytes - ownBytes))) {
           throw tooLarge(quotaBytes);
         }
-        throw new KeystoneException(
-            ErrorCode.OVERLOADED,
-            (freeBytes < 0 ? "The proxy's" : "The team's")
-                + " memory is taken by other transactions; retry");
+        throw (freeBytes < 0 ? Refusal.PROXY_MEMORY : Refusal.TEAM_MEMORY)
+            .failure(
+                (freeBytes < 0 ? "The proxy's" : "The team's")
+                    + " memory is taken by other transactions; retry");
       }
     }
 

@@ -2,7 +2,9 @@ package keystone.proxy.admission;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Team;
+import keystone.proxy.retry.Refusal;
 
 /**
  * One team's work in one proxy, and what it may still do. Thread-safe. A team that has no quota and
@@ -115,13 +117,18 @@ public final class TeamAccount {
   }
 
   /** Names what holds the team back. */
-  synchronized String obstacle(long nowNanos) {
+  synchronized KeystoneException refusal(long nowNanos) {
     if (coldQuota.waitNanos(nowNanos, SURPLUS_SECONDS) > 0) {
-      return "its quota of cold reads";
+      return hasUsed(Refusal.TEAM_COLD_QUOTA, "its quota of cold reads");
     }
     return cpuQuota.waitNanos(nowNanos, SURPLUS_SECONDS) > 0
-        ? "its quota of processor time"
-        : "its fair share";
+        ? hasUsed(Refusal.TEAM_CPU_QUOTA, "its quota of processor time")
+        : hasUsed(Refusal.TEAM_SHARE, "its fair share");
+  }
+
+  private KeystoneException hasUsed(Refusal cause, String what) {
+    return cause.failure(
+        "The team '" + team().name() + "' has used " + what + ". Nothing was applied; retry");
   }
 
   private void noteLimits() {

@@ -328,7 +328,7 @@ final class BoltSession {
   private void fail(KeystoneException cause) {
     KeystoneException failure = transaction == null ? cause : transaction.explain(cause);
     if (unreported == null) {
-      database.countError(failure.code());
+      database.countError(failure);
     }
     endTransaction();
     if (client.isSummaryOwed()) {

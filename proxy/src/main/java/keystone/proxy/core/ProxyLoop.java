@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.RightsNews;
 import keystone.proxy.access.SignInLog;
@@ -149,8 +149,8 @@ public final class ProxyLoop implements Database {
   }
 
   @Override
-  public void countError(ErrorCode code) {
-    outcomes.failed(code);
+  public void countError(KeystoneException failure) {
+    outcomes.failed(failure);
   }
 
   @Override

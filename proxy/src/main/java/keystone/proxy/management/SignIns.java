@@ -11,6 +11,7 @@ import keystone.proxy.access.Doorkeeper;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.SignInLog;
 import keystone.proxy.access.SignInQueue;
+import keystone.proxy.retry.Refusal;
 import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Watchdog;
@@ -99,8 +100,7 @@ public record SignIns(
     } catch (KeystoneException e) {
       throw e.code() != ErrorCode.TIMED_OUT
           ? e
-          : new KeystoneException(
-              ErrorCode.OVERLOADED, "Too many clients are signing in at once; retry", e);
+          : Refusal.SIGN_INS.failure("Too many clients are signing in at once; retry");
     } finally {
       watchdog.forget(lifeline);
     }

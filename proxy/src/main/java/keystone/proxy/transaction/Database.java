@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TeamAccount;
@@ -42,7 +41,7 @@ public interface Database {
   }
 
   /** Notes, for the metrics, that a client is being told of an error. */
-  default void countError(ErrorCode code) {}
+  default void countError(KeystoneException failure) {}
 
   /** How long to leave a client unanswered after telling it of an overload. */
   long restAfterRefusalNanos();

@@ -1,6 +1,8 @@
 package keystone.proxy.transaction;
 
 import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.proxy.retry.Refusal;
 import keystone.proxy.waiting.StageTimes;
 import keystone.runtime.Durations;
 
@@ -9,6 +11,7 @@ public final class Outcomes {
   private final Durations reads = new Durations();
   private final Durations writes = new Durations();
   private final long[] failures = new long[ErrorCode.values().length];
+  private final long[] refusals = new long[Refusal.values().length];
   private final StageTimes stages = new StageTimes();
   long replays;
   long lateEdges;
@@ -40,7 +43,15 @@ public final class Outcomes {
     return lateEdges;
   }
 
-  public void failed(ErrorCode code) {
-    failures[code.ordinal()]++;
+  public long refusals(Refusal cause) {
+    return refusals[cause.ordinal()];
+  }
+
+  public void failed(KeystoneException failure) {
+    failures[failure.code().ordinal()]++;
+    Refusal cause = Refusal.behind(failure);
+    if (cause != null) {
+      refusals[cause.ordinal()]++;
+    }
   }
 }

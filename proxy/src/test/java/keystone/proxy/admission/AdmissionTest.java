@@ -1,5 +1,6 @@
 package keystone.proxy.admission;
 
+import static keystone.proxy.retry.Refusal.QUEUE_WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -29,6 +30,7 @@ class AdmissionTest {
     assertThat(lane.refusals)
         .extracting(each -> each.error().code())
         .containsOnly(ErrorCode.OVERLOADED);
+    assertThat(lane.refusals).extracting(Refusal::cause).contains(QUEUE_WAIT).doesNotContainNull();
     assertThat(lane.latenciesOf("busy")).hasSizeGreaterThan(1900).allMatch(millis -> millis <= 25);
 
     offer(0, 2000);

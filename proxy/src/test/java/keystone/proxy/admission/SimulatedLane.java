@@ -21,6 +21,7 @@ import keystone.proxy.waiting.Watchdog;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One simulated loop with ten places unless told otherwise, and a record of what became of its
@@ -29,7 +30,11 @@ import keystone.simkit.Simulation;
 final class SimulatedLane {
   record Answer(String team, long millis) {}
 
-  record Refusal(String team, KeystoneException error) {}
+  record Refusal(String team, KeystoneException error) {
+    keystone.proxy.retry.@Nullable Refusal cause() {
+      return keystone.proxy.retry.Refusal.behind(error);
+    }
+  }
 
   final Simulation simulation = new Simulation(1);
   final SimProcess loop = simulation.newProcess("proxy");
