@@ -30,6 +30,10 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
                 "Elections that it has called because the leader was late, dead or on a crowded host.",
                 (double) takeovers);
     if (status != null) {
+      out.gauge(
+          "troubles",
+          "Reasons that the directory knows for not serving in full, which `keystone status` names.",
+          status.troubles().size());
       addNodes(out, status);
       addMembers(out, status);
       addPartitions(out, status);

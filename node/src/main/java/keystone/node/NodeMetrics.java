@@ -16,7 +16,14 @@ final class NodeMetrics {
     addWork(out, status.log(), status.work());
     addBlobs(out, blobs);
     NodeStatus.Bucket bucket = status.bucket();
-    out.gauge("storage_bucket_proven", "1 while the node may write there.", bucket.proven() ? 1 : 0)
+    out.gauge(
+            "storage_bucket_proven",
+            "1 while it is known to be this cluster's.",
+            bucket.proven() ? 1 : 0)
+        .gauge(
+            "storage_bucket_trouble",
+            "1 while the node reports a problem with it, which `keystone status` names.",
+            bucket.trouble().isPresent() ? 1 : 0)
         .gauge(
             "storage_missing_objects", "Objects that the bucket lacks.", bucket.missingObjects());
     return out;

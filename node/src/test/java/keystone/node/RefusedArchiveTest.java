@@ -1,7 +1,6 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -12,11 +11,9 @@ import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The verdict of {@code status} and the alerts rest on what nodes say of their bucket. */
-@Tag("known-issue")
 final class RefusedArchiveTest {
   private final SimCluster cluster =
       new SimCluster(
@@ -44,15 +41,23 @@ final class RefusedArchiveTest {
     }
 
     assertThat(refusals).isPositive();
-    assumeTrue(
-        cluster.machines.stream()
-            .anyMatch(each -> cluster.bucketOf(each.node).trouble().isPresent()),
-        "Known issue: the archive's uploads are not watched");
+    assertThat(cluster.machines)
+        .anyMatch(each -> cluster.bucketOf(each.node).trouble().isPresent());
+
+    isFull = false;
+    cluster.runFor(15_000);
+    assertThat(cluster.machines).allMatch(each -> cluster.bucketOf(each.node).trouble().isEmpty());
   }
 
   private final class FillingStore extends ForwardingBlobStore {
     FillingStore(BlobStore below) {
       super(below);
+    }
+
+    /** A full bucket refuses trial uploads too. */
+    @Override
+    public BlobStore origin() {
+      return new FillingStore(super.origin());
     }
 
     @Override

@@ -22,6 +22,9 @@ import picocli.CommandLine.Spec;
     description =
         "Shows a cluster's health. Without --json, exits with 1 unless the cluster serves.")
 public final class StatusCommand implements Callable<Integer> {
+  /** A silent node may only be busy, or be about to be declared dead. */
+  private static final int ROUNDS = 3;
+
   @Mixin private ClusterTarget target;
 
   @Option(names = "--json", description = "Print JSON, whose field 'serving' gives the verdict.")
@@ -34,11 +37,14 @@ public final class StatusCommand implements Callable<Integer> {
     Path root = target.folder();
     StatusReport report;
     try (Health health = new Health(target.directory())) {
-      report =
-          StatusReport.of(
-              health.status().orElse(null),
-              health.standstill().map(Standstill::reason).orElse(null),
-              root == null ? null : new ClusterFolder(root));
+      int rounds = 0;
+      do {
+        report =
+            StatusReport.of(
+                health.status().orElse(null),
+                health.standstill().map(Standstill::reason).orElse(null),
+                root == null ? null : new ClusterFolder(root));
+      } while (report.lacksAnswers() && ++rounds < ROUNDS);
     } catch (ClusterTarget.PortTaken e) {
       report = StatusReport.of(null, e.getMessage(), root == null ? null : new ClusterFolder(root));
     }
@@ -106,10 +112,7 @@ public final class StatusCommand implements Callable<Integer> {
   private static void print(StatusReport report, PrintWriter out) {
     StatusReport.Cluster cluster = report.cluster();
     out.println(verdict(report));
-    if (cluster != null && report.proxies() == 0) {
-      out.println("No proxy takes clients.");
-    }
-    StatusReport.troubles(cluster).forEach(out::println);
+    report.troubles().forEach(out::println);
     if (cluster != null && cluster.absentMembers() > 0) {
       out.println(
           "Directory members that are down, behind or not yet admitted: "

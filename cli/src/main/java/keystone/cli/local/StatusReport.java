@@ -3,10 +3,13 @@ package keystone.cli.local;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import keystone.model.catalog.RestoreFence;
 import keystone.monitor.NodeProbes;
+import keystone.monitor.Troubles;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.FollowerStatus;
 import keystone.wire.directory.LevelSupport;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code status} prints. The names here are the JSON's.
  *
+ * @param troubles why a cluster that has a leader does not serve in full
  * @param proxies how many take clients, as far as the directory knows
  * @param processes a local cluster's, or none
  * @param pages the status pages of a local cluster's proxies
@@ -28,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StatusReport(
     boolean serving,
+    List<String> troubles,
     int proxies,
     List<LocalProcess> processes,
     List<String> pages,
@@ -105,29 +110,29 @@ record StatusReport(
         folder == null
             || processes.stream()
                 .anyMatch(process -> process.role == Role.PROXY && process.running);
-    Cluster cluster = status == null ? null : cluster(status);
-    int proxies = status != null && reachable ? status.image().proxyCount() : 0;
+    List<String> pages = folder == null ? List.of() : folder.pages();
+    if (status == null) {
+      return new StatusReport(false, List.of(), 0, processes, pages, standstill, null);
+    }
+    Map<Integer, NodeStatus> details = ask(status.image().nodes());
+    Set<String> troubles = new LinkedHashSet<>(Troubles.of(status, details));
+    if (!reachable) {
+      troubles.add(ClusterStatus.NO_PROXY);
+    }
     return new StatusReport(
-        status != null && status.isServing() && proxies > 0 && troubles(cluster).isEmpty(),
-        proxies,
+        troubles.isEmpty(),
+        List.copyOf(troubles),
+        reachable ? status.image().proxyCount() : 0,
         processes,
-        folder == null ? List.of() : folder.pages(),
+        pages,
         standstill,
-        cluster);
+        cluster(status, details));
   }
 
-  /** An unfinished restore, and what the nodes find wrong with their bucket, a line for each. */
-  static List<String> troubles(@Nullable Cluster cluster) {
-    List<String> lines = new ArrayList<>();
-    if (cluster != null && cluster.restoring) {
-      lines.add(RestoreFence.REASON + ".");
-    }
-    for (Node node : cluster == null ? List.<Node>of() : cluster.nodes) {
-      if (node.detail != null) {
-        node.detail.bucket().trouble().ifPresent(why -> lines.add(node.name + ": " + why + "."));
-      }
-    }
-    return lines;
+  /** Whether the directory calls a node alive that did not answer. */
+  boolean lacksAnswers() {
+    return cluster != null
+        && cluster.nodes.stream().anyMatch(node -> node.alive && node.detail == null);
   }
 
   private static List<LocalProcess> processes(ClusterFolder folder, @Nullable ClusterStatus status)
@@ -151,8 +156,7 @@ record StatusReport(
     return processes;
   }
 
-  private static Cluster cluster(ClusterStatus status) {
-    Map<Integer, NodeStatus> details = ask(status.image().nodes());
+  private static Cluster cluster(ClusterStatus status, Map<Integer, NodeStatus> details) {
     return new Cluster(
         status.version(),
         status.absentMembers(),

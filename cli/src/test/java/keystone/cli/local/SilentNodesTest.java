@@ -2,7 +2,6 @@ package keystone.cli.local;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,11 +13,9 @@ import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Slowness;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The verdict of {@code status} is not good for want of answers. */
-@Tag("known-issue")
 final class SilentNodesTest {
   @Test
   void aClusterWhoseNodesCannotBeAskedIsNotSaidToServe() throws IOException {
@@ -34,7 +31,8 @@ final class SilentNodesTest {
       assertThat(requireNonNull(report.cluster()).nodes())
           .singleElement()
           .matches(each -> each.alive() && each.detail() == null);
-      assumeTrue(!report.serving(), "Known issue: a node that does not answer counts as sound");
+      assertThat(report.serving()).isFalse();
+      assertThat(report.troubles()).singleElement().asString().startsWith("a did not answer at");
     }
   }
 }

@@ -11,7 +11,13 @@ import keystone.model.KeystoneException;
 public record Reply(
     HttpResponseStatus status, String contentType, ByteBuf body, Map<String, String> headers) {
   public Reply(HttpResponseStatus status, String contentType, byte[] body) {
-    this(status, contentType, Unpooled.wrappedBuffer(body), Map.of());
+    this(status, contentType, Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(body)), Map.of());
+  }
+
+  /** Sending a view leaves the reply whole, so one that was made of an array can be sent again. */
+  @Override
+  public ByteBuf body() {
+    return body.duplicate();
   }
 
   public Reply withHeaders(Map<String, String> others) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import keystone.monitor.Troubles;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.CopyId;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as an administrator sees it. Nodes stand at their ids. */
 record Survey(
-    boolean serving,
+    List<String> troubles,
     int directoryMembers,
     int absentMembers,
     List<ClusterStatus.SlowMember> slowMembers,
@@ -68,7 +69,7 @@ record Survey(
       Map<Integer, NodeStatus> details,
       Map<Integer, CopyStates> held) {
     return new Survey(
-        status.isServing(),
+        Troubles.of(status, details),
         directoryMembers,
         status.absentMembers(),
         status.slowMembers(),

@@ -12,8 +12,8 @@ const TROUBLE_FIRST = ["dead", "slow", "draining", "alive"];
  * @returns {[tone: string, text: string]}
  */
 export function verdictOn(cluster) {
-  if (!cluster.serving) {
-    return ["bad", "Not serving in full"];
+  if (cluster.troubles.length > 0) {
+    return ["bad", `Not serving in full. ${cluster.troubles[0]}`];
   }
   const slow = cluster.nodes.filter((node) => node.slowness).map((node) => node.name);
   if (slow.length > 0) {

@@ -37,7 +37,7 @@ interface TeamUsage {
 }
 
 interface Survey {
-  serving: boolean;
+  troubles: string[];
   directoryMembers: number;
   absentMembers: number;
   slowMembers: { address: string; reason: string }[];

@@ -2,7 +2,6 @@ package keystone.monitor.metrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -14,11 +13,9 @@ import keystone.monitor.http.Site;
 import keystone.runtime.Monitored;
 import keystone.runtime.Readings;
 import keystone.wire.Address;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Supervisors ask the same page again and again. */
-@Tag("known-issue")
 final class RepeatedProbeTest {
   @Test
   void everyAnswerHasItsBody() {
@@ -27,13 +24,10 @@ final class RepeatedProbeTest {
       Reply first = ready(port);
       assertThat(first.body().toString(UTF_8)).isEqualTo("ready\n");
 
-      // Sending a body reads it. The mark puts it back for other tests.
-      ByteBuf sent = first.body().markReaderIndex();
-      sent.skipBytes(sent.readableBytes());
-      boolean hasBody = ready(port).body().isReadable();
-      sent.resetReaderIndex();
+      ByteBuf sent = first.body();
+      sent.skipBytes(sent.readableBytes()).release();
 
-      assumeTrue(hasBody, "Known issue: all answers share one buffer");
+      assertThat(ready(port).body().toString(UTF_8)).isEqualTo("ready\n");
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
+import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.WriteGuard;
 import keystone.blob.lease.BucketLease;
@@ -95,6 +96,18 @@ public final class BucketWatch {
     this.stop = stop;
     terms = LeaseTerms.ofNode(node.settings().bucketLease());
     uploads = new UploadCheck(loop, this::tryUpload);
+  }
+
+  /** The store for the rest of the node, so that no put escapes {@link #trouble}. */
+  public BlobStore watchedStore() {
+    return new ForwardingBlobStore(blobs) {
+      @Override
+      public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
+        CompletableFuture<Void> upload = super.put(name, content, priority);
+        loop.execute(() -> uploads.follow(upload));
+        return upload;
+      }
+    };
   }
 
   public boolean permitsWrites() {
@@ -332,8 +345,7 @@ public final class BucketWatch {
 
     @Override
     public void uploading(CompletableFuture<?> upload) {
-      uploads.jobStarted();
-      upload.whenCompleteAsync((_, failure) -> uploads.jobEnded(failure == null), loop);
+      uploads.follow(upload);
     }
   }
 }

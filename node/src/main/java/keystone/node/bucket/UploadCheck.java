@@ -31,6 +31,11 @@ final class UploadCheck {
     trialAtNanos = loop.nowNanos();
   }
 
+  void follow(CompletableFuture<?> upload) {
+    jobStarted();
+    upload.whenCompleteAsync((_, failure) -> jobEnded(failure == null), loop);
+  }
+
   void jobStarted() {
     runningJobs++;
     owedSinceNanos = owed ? owedSinceNanos : loop.nowNanos();

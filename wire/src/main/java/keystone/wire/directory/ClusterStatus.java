@@ -1,10 +1,12 @@
 package keystone.wire.directory;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.RestoreFence;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
@@ -43,6 +45,7 @@ public record ClusterStatus(
     LevelSupport levels,
     SettingsStatus settings,
     List<FollowerStatus> followers) {
+  public static final String NO_PROXY = "No proxy takes clients.";
 
   /** A member of the directory that is slow, and why, in words for operators. */
   public record SlowMember(String address, String reason) {}
@@ -63,6 +66,24 @@ public record ClusterStatus(
   /** Whether every partition takes reads and writes. */
   public boolean isServing() {
     return nodesHeard && serving() == partitions;
+  }
+
+  /** What the directory knows to keep the cluster from serving in full, a sentence for each. */
+  public List<String> troubles() {
+    List<String> lines = new ArrayList<>();
+    if (!nodesHeard) {
+      lines.add("The directory's leader has not yet heard from every storage node.");
+    }
+    if (serving() < partitions) {
+      lines.add("Partitions that take no writes: " + (partitions - serving()) + ".");
+    }
+    if (image.proxyCount() == 0) {
+      lines.add(NO_PROXY);
+    }
+    if (RestoreFence.standsIn(image.catalog())) {
+      lines.add(RestoreFence.REASON + ".");
+    }
+    return lines;
   }
 
   /** Partitions that take writes: all of their in-sync copies are alive. */
