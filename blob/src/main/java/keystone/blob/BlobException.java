@@ -27,16 +27,34 @@ public final class BlobException extends RuntimeException {
     GIVEN_UP
   }
 
+  /** Where in this process a request may find no room. */
+  public enum Queue {
+    MEMORY,
+    DISK,
+    BUCKET
+  }
+
   private final Kind kind;
+  private final @Nullable Queue fullQueue;
 
   public BlobException(Kind kind, String message) {
     this(kind, message, null);
   }
 
   public BlobException(Kind kind, String message, @Nullable Throwable cause) {
+    this(kind, message, cause, null);
+  }
+
+  private BlobException(
+      Kind kind, String message, @Nullable Throwable cause, @Nullable Queue fullQueue) {
     // These cross futures, where a stack trace says nothing, and an overload makes many.
     super(message, cause, false, false);
     this.kind = kind;
+    this.fullQueue = fullQueue;
+  }
+
+  public static BlobException noRoom(Queue queue, String message) {
+    return new BlobException(Kind.THROTTLED, message, null, queue);
   }
 
   public static BlobException missing(String name) {
@@ -69,6 +87,11 @@ public final class BlobException extends RuntimeException {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** Null unless this process itself turned the request away. */
+  public @Nullable Queue fullQueue() {
+    return fullQueue;
   }
 
   /** Whether the store says that the bytes are not there. */

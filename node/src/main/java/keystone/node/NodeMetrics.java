@@ -1,6 +1,7 @@
 package keystone.node;
 
 import keystone.blob.schedule.BlobCounts;
+import keystone.node.read.Refusals;
 import keystone.runtime.Readings;
 import keystone.wire.storage.NodeStatus;
 
@@ -9,12 +10,13 @@ import keystone.wire.storage.NodeStatus;
 final class NodeMetrics {
   private NodeMetrics() {}
 
-  static Readings of(NodeStatus status, BlobCounts.Totals blobs) {
+  static Readings of(NodeStatus status, BlobCounts.Totals blobs, Refusals refusals) {
     Readings out = new Readings();
     addMemory(out, status.memory());
     addTiers(out, status.tiers());
     addWork(out, status.log(), status.work());
     addBlobs(out, blobs);
+    refusals.addTo(out);
     NodeStatus.Bucket bucket = status.bucket();
     out.gauge(
             "storage_bucket_proven",

@@ -18,6 +18,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.runtime.MemoryLedger;
+import keystone.runtime.Readings;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Peer;
@@ -67,31 +68,11 @@ class ShortReadTest {
     MemoryLedger.Share room = new MemoryLedger(1).newShare(0);
     MemoryLedger.Claim others = room.claim(1);
     List<Message> sent = new ArrayList<>();
-    Peer proxy =
-        new Peer() {
-          @Override
-          public void send(Message message) {
-            sent.add(message);
-          }
-
-          @Override
-          public long backlogBytes() {
-            return 0;
-          }
-
-          @Override
-          public MemoryLedger.Claim claimRoomFor(long replyBytes) {
-            return room.claim(replyBytes);
-          }
-        };
+    Peer proxy = new Proxy(sent, 0, room);
     SimCluster.Machine backup = cluster.backupOf(0, 1);
     Receiver service = backup.node.newReadService(backup.process, backup.process);
     for (long id = 0; id < 3; id++) {
-      ByteWriter out = ByteWriter.forMeasuring();
-      requestFor(1).apply(id).write(out);
-      ByteReader in = new ByteReader(out.toArray());
-      in.setLevel(out.level());
-      service.receive(proxy, StorageTags.READ, in);
+      deliver(service, proxy, requestFor(1).apply(id));
     }
     cluster.runFor(100);
     assertThat(sent).noneMatch(ReadReply.class::isInstance);
@@ -103,6 +84,61 @@ class ShortReadTest {
         .map(reply -> ((ReadReply) reply).rows().size())
         .containsExactly(1, 1, 1);
     assertThat(room.claim(1).isWaiting()).isFalse();
+  }
+
+  @Test
+  void eachRefusalIsCountedUnderItsCause() {
+    write(1, 100);
+    SimCluster.Machine backup = cluster.backupOf(0, 1);
+    Receiver service = backup.node.newReadService(backup.process, backup.process);
+    MemoryLedger.Share room = new MemoryLedger(1 << 20).newShare(0);
+    Read read = requestFor(1).apply(1L);
+    deliver(service, new Proxy(new ArrayList<>(), 0, room), read);
+    deliver(service, new Proxy(new ArrayList<>(), 64 << 20, room), read);
+    cluster.runFor(100);
+    read.serials()[0]++;
+    deliver(service, new Proxy(new ArrayList<>(), 0, room), read);
+
+    Readings readings = new Readings();
+    backup.node.refusals().addTo(readings);
+    Map<String, Double> counts = readings.metrics().iterator().next().values();
+    counts.values().removeIf(count -> count == 0);
+    assertThat(counts).isEqualTo(Map.of("unsent_replies", 1.0, "wrong_copy", 1.0));
+  }
+
+  private static final class Proxy implements Peer {
+    private final List<Message> sent;
+    private final long backlogBytes;
+    private final MemoryLedger.Share room;
+
+    Proxy(List<Message> sent, long backlogBytes, MemoryLedger.Share room) {
+      this.sent = sent;
+      this.backlogBytes = backlogBytes;
+      this.room = room;
+    }
+
+    @Override
+    public long backlogBytes() {
+      return backlogBytes;
+    }
+
+    @Override
+    public void send(Message message) {
+      sent.add(message);
+    }
+
+    @Override
+    public MemoryLedger.Claim claimRoomFor(long replyBytes) {
+      return room.claim(replyBytes);
+    }
+  }
+
+  private static void deliver(Receiver service, Peer from, Read read) {
+    ByteWriter out = ByteWriter.forMeasuring();
+    read.write(out);
+    ByteReader in = new ByteReader(out.toArray());
+    in.setLevel(out.level());
+    service.receive(from, StorageTags.READ, in);
   }
 
   private void write(int vertices, int bytes) {

@@ -138,8 +138,8 @@ final class PageQueue implements EpollIoHandle {
     // Pages that another read has asked for cost nothing more.
     if (!shared.isStarted(read)) {
       read.result.completeExceptionally(
-          new BlobException(
-              BlobException.Kind.THROTTLED, "too many reads are waiting for the disk"));
+          BlobException.noRoom(
+              BlobException.Queue.DISK, "too many reads are waiting for the disk"));
       shared.leave(read);
     }
   }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Objects;
 import keystone.blob.BlobException;
-import keystone.blob.BlobException.Kind;
 import keystone.blob.Priority;
 import keystone.blob.TeamQueue;
 import keystone.runtime.FairQueue;
@@ -185,6 +184,7 @@ final class Lane {
 
   private void refuse(Transfer removed) {
     queuedBytes -= removed.sizeBytes;
-    removed.refuse(new BlobException(Kind.THROTTLED, "too much cold data is being loaded"));
+    removed.refuse(
+        BlobException.noRoom(BlobException.Queue.BUCKET, "too much cold data is being loaded"));
   }
 }

@@ -184,6 +184,7 @@ final class ReadAttempt {
     if (failure != null) {
       rows.truncate(groupsBefore);
       fetches.truncateWanted(wantedBefore);
+      task.failure = task.failure == null ? failure : task.failure;
       refused.add(new Refusal(target, reasons.apply(failure)));
     } else if (fetches.wantedCount() > wantedBefore && !isScan) {
       rows.truncate(groupsBefore);

@@ -29,6 +29,7 @@ public final class ReadTask {
   boolean besideTeams;
   boolean besideWrites;
   @Nullable CompletableFuture<Void> loading;
+  @Nullable Throwable failure;
 
   /** A reply that is whole but for the targets that missed. */
   record Partial(ReadContext context, List<ReadReply.Refusal> refused, IntList missed) {}
@@ -71,6 +72,11 @@ public final class ReadTask {
   /** At least what the rows of its reply take, whether decoded or on the wire. */
   public long replyBytes() {
     return replyBytes;
+  }
+
+  /** The first failure that made it refuse a target, or null. */
+  public @Nullable Throwable failure() {
+    return failure;
   }
 
   /** What it holds: all that its attempts have asked for, and its partial reply. */

@@ -416,7 +416,7 @@ public final class Fetches {
 
   private void want(Piece piece) {
     if (isRefused && failure == null) {
-      failure = new BlobException(BlobException.Kind.THROTTLED, "too many cold reads are waiting");
+      failure = BlobException.noRoom(BlobException.Queue.MEMORY, "too many cold reads are waiting");
     }
     if (wanted.size() >= RequestWindow.NARROW) {
       AdjacentPages.follow(wanted, piece);
