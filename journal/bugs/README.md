@@ -443,6 +443,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [An algorithm stored deleted vertices' results on new ones](041-b7-ids-after-a-dropped-key.md)
 - [A statement that wrote got other full-text scores](041-b8-scores-in-writes.md)
 - [`apoc.path` read its filters and lists otherwise than APOC](041-b9-filters-of-walks.md)
+- [`status` said "Serving." and no alert fired, while the bucket or every proxy was dead](041-b10-status-and-alerts.md)
 - [With the feed on, small updates of one large vertex ended every node](041-c1-the-feed-of-a-large-row.md)
 - [Every catalog was a whole copy, so members could not start and proxies filled up](041-c2-catalogs-were-copied-whole.md)
 - [Cached large rows waited out an outage of the bucket](041-c3-large-rows-waited-out-an-outage.md)
