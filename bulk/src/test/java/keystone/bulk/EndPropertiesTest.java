@@ -15,6 +15,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ends are found by one property, which is printed and never guessed. */
@@ -266,6 +267,46 @@ class EndPropertiesTest extends ImportFixture {
     }
     nodes("Customer=" + file("keyless.csv", ":ID,id:long\n0,\n"));
     assertRefusal().contains("line 2, column id:long: the key is empty");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, :ID(A), A=",
+    "true, :ID, ''",
+    "true, code:ID(A), ''",
+    "false, :ID(A), A=",
+    "false, :ID, B="
+  })
+  void aLaterImportDoesNotTakeSuchIdsForKeys(boolean hasKey, String ids, String flag)
+      throws IOException {
+    if (hasKey) {
+      declareKey("A", "id");
+    } else {
+      cluster.declareUnique("A", "id");
+    }
+    nodes(flag + file("a.csv", ids + ",id:long,name,:LABEL\n0,1,Ann,A\n1,0,Bo,A\n"));
+    load();
+
+    edges("E=" + file("e.csv", ":START_ID(A),:END_ID(A)\n0,1\n"));
+    assertRefusal().contains("an earlier import", "write A@id");
+    edges("E:A:A=" + file("e.csv", "from,to\n0,1\n"));
+    assertRefusal().contains("an earlier import", "write A@id");
+
+    edges("E=" + file("e.csv", ":START_ID(A@id),:END_ID(A@id)\n0,1\n"));
+    load();
+    assertThat(cluster.endsOfEdges("name")).containsExactly("'Bo'->'Ann'");
+  }
+
+  @Test
+  void anImportThatFailedLeavesNoDoubt() throws IOException {
+    declareKey("A", "id");
+    nodes("A=" + file("a.csv", ":ID(A),id:long\n0,1\n1,1\n"));
+    assertRefusal().contains("Keys must be unique");
+    nodes("A=" + file("a.csv", "id:ID(A)\n0\n1\n"));
+    load();
+
+    edges("E=" + file("e.csv", ":START_ID(A),:END_ID(A)\n0,1\n"));
+    assertThat(load().edges()).isEqualTo(1);
   }
 
   @Test

@@ -57,8 +57,24 @@ final class QuotingTest extends ImportFixture {
     assertThat(load().vertices()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,age,text\nann,7,\"It was\nbo,8,late\ncy,by then.\"\n",
+        "id,text,age\nann,\"It was\nbo,late,8\ncy,by then.\",9\n",
+        "id;a;b;c\nann;1;\"It was\nbo;2;late;3\nby then.\";4\n",
+        "id,age,text\n9,7,\"It was\n10,late\"\n",
+        "id,text,age\nu9,\"It was\nu10,late\",8\n"
+      })
+  void aShortRowDoesNotExcuseItsQuote(String content) throws IOException {
+    assertRefusalOf(content).contains("line 2", "--quotes", "--no-quotes");
+
+    readWithQuoting(true);
+    assertThat(graphOf(content)).hasSize(1);
+  }
+
   @Test
-  void soDoThoseOfASingleColumn() throws IOException {
+  void theLinesOfASingleColumnNeedTheFlag() throws IOException {
     nodes("Word=" + file("words.txt", "id\n\"It\nwas\nlate\"\n"));
     assertRefusal().contains("line 2", "--no-quotes");
   }
@@ -78,6 +94,7 @@ final class QuotingTest extends ImportFixture {
   void inCsvQuotesJoinLinesAndSuchCellsAreCounted(char delimiter) throws IOException {
     List<String> notes = new ArrayList<>();
     onNote = notes::add;
+    readWithQuoting(true);
     String content =
         "id,text,\"more\nlines\"\n0,\"one\",\n1,\"It was\n2,late\n3,by then.\",\n4,\"a\"\"\rb\",\"c\r\nd\"\n";
 

@@ -51,6 +51,7 @@ final class SavedFilesTest extends ImportFixture {
 
   @Test
   void insideACellBothAreText() throws IOException {
+    readWithQuoting(true);
     assertThat(graphOf("id,text\na,\"x\n\uFEFFy\nsep=,\nz\"\n"))
         .containsExactly("A(id='a'){text='x\n\uFEFFy\nsep=,\nz'}");
   }

@@ -79,6 +79,7 @@ final class ImportStoriesTest {
     private final List<Integer> names = new ArrayList<>();
     private final List<Integer> ids = new ArrayList<>();
     private final List<String> edges = new ArrayList<>();
+    private boolean hadBareIds;
 
     Story(int seed, boolean keyed) {
       this.random = new Random(31L * seed + 7);
@@ -153,6 +154,7 @@ final class ImportStoriesTest {
                       + (form < 2 ? "\n" : "," + label + "\n"))
               .collect(Collectors.joining());
       String byId = ":START_ID(%1$s),:END_ID(%1$s)".formatted(label);
+      hadBareIds |= form == 3;
       switch (form) {
         case 0 ->
             load(
@@ -175,7 +177,7 @@ final class ImportStoriesTest {
 
     private void importEdges() throws IOException {
       boolean byCode = codeIsUnique && random.nextBoolean();
-      String end = label + (byCode ? "@code" : codeIsUnique ? "@id" : "");
+      String end = label + (byCode ? "@code" : codeIsUnique || hadBareIds ? "@id" : "");
       load(
           "",
           "T:%1$s:%1$s=".formatted(end) + edgeFile("from,to", 0, byCode ? this::codeOf : ids::get));

@@ -219,6 +219,9 @@ public final class Importer {
             crew.numbers(uploads.storedBytes()).sum());
     progress.update("Attaching", 0);
     workers.onEach(buckets::discard);
+    if (!request.reading().exported()) {
+      labels.recordIds();
+    }
     Uploads.Stored stored = uploads.complete();
     // The fence does not keep clients from taking a name.
     readings.restartIfAny(crew.leads() ? schema.publish() : Optional.empty());

@@ -164,6 +164,7 @@ record VertexSink(
     if (layout.id() != null) {
       layout.id().space().addRows(identity.ids());
     }
+    labels.noteIds(layout, all, identity.ids());
     int token = names.label(identifying);
     List<String> seconds = all.stream().filter(label -> !label.equals(identifying)).toList();
     seconds.forEach(label -> labels.checkSecond(label, file));

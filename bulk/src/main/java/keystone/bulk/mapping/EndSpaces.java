@@ -92,6 +92,9 @@ final class EndSpaces {
               usual,
               other != null ? other : new Naming(Kind.LOCAL, name, others.getFirst().name())));
     }
+    if (marked || own.isEmpty()) {
+      requireNoEarlierIds(header, field, space);
+    }
     if (checkedHeadings.add(List.of(space, field.name()))) {
       requireFittingHeading(header, field, name, space);
     }
@@ -178,6 +181,22 @@ final class EndSpaces {
     IdSpace space = new IdSpace(name, ScalarType.INTEGER_OR_TEXT, tableBytesLeft);
     space.addFile(naming);
     return space;
+  }
+
+  /** The ends may be ids that an earlier import's files had, and that are no keys. */
+  private void requireNoEarlierIds(Header header, Field field, IdSpace space) {
+    Naming used = space.sharedNaming();
+    IdHeading earlier = used == null ? null : labels.otherIdsThan(used).orElse(null);
+    if (used != null && earlier != null) {
+      throw header.failure(
+          "cannot tell what the ends in %s are, since an earlier import gave %s the ids of %s. If they are values of %s, %s in place of the label. Ids that are neither keys nor unique name vertices only in those vertices' own import"
+              .formatted(
+                  BadCell.quote(field.heading()),
+                  used.label(),
+                  earlier,
+                  used.name(),
+                  howToChoose(used)));
+    }
   }
 
   /** Small integers fit any column of ids, so a wrong one would go unnoticed. */

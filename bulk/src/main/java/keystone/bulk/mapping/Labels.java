@@ -2,6 +2,7 @@ package keystone.bulk.mapping;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,7 @@ public final class Labels {
   private final Set<String> carriers = new TreeSet<>();
 
   private final Map<String, String> secondLabelFiles = new TreeMap<>();
+  private final Set<IdHeading> idHeadings = new HashSet<>();
   private final Map<String, Optional<VertexId>> samples = new HashMap<>();
   private Catalog catalog;
 
@@ -116,6 +118,35 @@ public final class Labels {
                   + " label: name it first, as in --nodes %s=%s")
               .formatted(file, label, label, file));
     }
+  }
+
+  /** Notes what a file's {@code :ID} column, if it has one, is to its rows with these labels. */
+  public synchronized void noteIds(Layout.Vertices file, List<String> rowLabels, Naming ids) {
+    if (file.idChoice() == Layout.IdChoice.HEADING) {
+      Stream.concat(rowLabels.stream(), Stream.of(Objects.requireNonNull(file.id()).space().name()))
+          .filter(
+              owner -> !owner.isEmpty() && !(ids.kind() == Kind.KEY && owner.equals(ids.label())))
+          .map(owner -> new IdHeading(owner, Objects.requireNonNullElse(file.idProperty(), "")))
+          .forEach(idHeadings::add);
+    }
+  }
+
+  /** Has the catalog remember those. It comes before the rows are attached. */
+  public synchronized void recordIds() {
+    if (!idHeadings.isEmpty()) {
+      var _ =
+          target.defineNames(
+              List.of(),
+              List.of(),
+              idHeadings.stream().map(IdHeading::hiddenName).sorted().toList());
+    }
+  }
+
+  /** An earlier import's column that gave the label's vertices other ids than these. */
+  synchronized Optional<IdHeading> otherIdsThan(Naming naming) {
+    return IdHeading.recordedFor(naming.label(), catalog)
+        .filter(earlier -> !earlier.property().equals(naming.name()))
+        .findFirst();
   }
 
   /** Learns of the labels that the crew's other members have met. */

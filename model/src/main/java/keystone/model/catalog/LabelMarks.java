@@ -20,10 +20,14 @@ public final class LabelMarks {
   private static final String SEPARATOR = "\0:";
 
   /**
-   * The one hidden property that is no mark. It tells a keyed vertex from an earlier one with its
-   * key. Once this name exists, whatever creates such a vertex gives it a number never used before.
+   * The one hidden property of rows that is no mark. It tells a keyed vertex from an earlier one
+   * with its key. Once this name exists, whatever creates such a vertex gives it a number never
+   * used before.
    */
   public static final String CREATION_STAMP = SEPARATOR + "created";
+
+  /** Starts the hidden names by which imports remember their files' ids. No row has one. */
+  public static final String IMPORTED_IDS = SEPARATOR + "\1";
 
   private LabelMarks() {}
 
@@ -36,7 +40,9 @@ public final class LabelMarks {
   }
 
   public static boolean isMark(String property) {
-    return isHidden(property) && !property.equals(CREATION_STAMP);
+    return isHidden(property)
+        && !property.equals(CREATION_STAMP)
+        && !(property.startsWith(IMPORTED_IDS) && property.lastIndexOf(SEPARATOR) == 0);
   }
 
   /** Whether users neither see a property nor write it. */
