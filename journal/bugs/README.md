@@ -455,6 +455,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [SHOW TRANSACTIONS gave a password, and others' literals](041-d2-show-transactions-gave-a-password.md)
 - [The feed showed hidden keys, and named vertices otherwise than the graph](041-d3-the-feed-showed-hidden-keys.md)
 - [Any writer could release a key, and no release was audited](041-d4-any-writer-released-a-key.md)
+- [Some acts left no audit line, and a revoked user's call still acted](041-d5-acts-without-an-audit-line.md)
 - [A spreadsheet ran cells of exports and of the shell's CSV](041-d7-spreadsheets-ran-cells.md)
 - [A replay of an algorithm failed on its own timings](041-found-a-replay-failed-on-its-timings.md)
 - [A statement failed for duplicates that had been removed before it began](041-found-a-statement-failed-for-removed-duplicates.md)

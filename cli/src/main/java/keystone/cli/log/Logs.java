@@ -9,7 +9,7 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import java.nio.charset.StandardCharsets;
-import keystone.proxy.access.Audit;
+import keystone.runtime.AuditLogger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,7 +36,7 @@ public final class Logs extends ContextAwareBase implements Configurator {
     if (LoggerFactory.getILoggerFactory() instanceof LoggerContext logs) {
       Level level = Level.convertAnSLF4JLevel(least);
       logs.getLogger("keystone").setLevel(level);
-      logs.getLogger(Audit.class).setLevel(Level.INFO);
+      logs.getLogger(AuditLogger.LOG.getName()).setLevel(Level.INFO);
       logs.getLogger(Logger.ROOT_LOGGER_NAME)
           .setLevel(level.isGreaterOrEqual(Level.INFO) ? level : Level.INFO);
       logs.getLogger("com.alipay")

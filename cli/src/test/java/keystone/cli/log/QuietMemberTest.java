@@ -1,19 +1,15 @@
 package keystone.cli.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import ch.qos.logback.classic.LoggerContext;
 import keystone.cli.log.Logs.Format;
-import keystone.proxy.access.Audit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** The audit log does not depend on {@code --log-level}. */
-@Tag("known-issue")
 final class QuietMemberTest {
   @AfterEach
   void logAsACommandAgain() {
@@ -26,9 +22,6 @@ final class QuietMemberTest {
   void aMemberAuditsOperatorsCommandsAtAnyLevel() {
     Logs.serve("directory", Format.TEXT, Level.WARN);
 
-    assertThat(LoggerFactory.getLogger(Audit.class).isInfoEnabled()).isTrue();
-    assumeTrue(
-        LoggerFactory.getLogger("Audit").isInfoEnabled(),
-        "Known issue: members' lines have a logger of their own");
+    assertThat(LoggerFactory.getLogger("Audit").isInfoEnabled()).isTrue();
   }
 }

@@ -13,6 +13,7 @@ import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.runtime.AuditLogger;
 import keystone.wire.Peer;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.AdminReply;
@@ -23,12 +24,9 @@ import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Checks operators' commands, and reports the cluster's status. */
 final class AdminService {
-  private static final Logger AUDIT = LoggerFactory.getLogger("Audit");
   private static final int REMEMBERED_COMMANDS = 4_096;
 
   private final int position;
@@ -98,7 +96,7 @@ final class AdminService {
           remember(request.id(), error);
         }
         if (changes && earlier == null && error.isEmpty()) {
-          AUDIT.info("An operator at {} ran {}", from, request.command());
+          AuditLogger.LOG.info("An operator at {} ran {}", from, request.command());
         }
         replies.send(from, new AdminReply(request.id(), 0, error, status()));
       }

@@ -1,11 +1,13 @@
 package keystone.directory.leader;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.CutoffLog;
+import keystone.runtime.AuditLogger;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.Mark;
@@ -62,8 +64,39 @@ final class HistoryService {
     } else {
       rounds.proposeDated(() ->
           new Command.ChangeHistory(command, clock.dating().millis(), clock.membersNowSeconds()));
-      rounds.afterNext(answer);
+      rounds.afterNext(succeeded -> {
+        if (succeeded) {
+          auditedAct(command)
+              .ifPresent(act -> AuditLogger.LOG.info("An operator or a node at {} {}", from, act));
+        }
+        answer.complete(succeeded);
+      });
     }
+  }
+
+  /** Proxies audit clients' checkpoints, and routine upkeep is not audited. */
+  private static Optional<String> auditedAct(HistoryCommand command) {
+    return switch (command) {
+      case HistoryCommand.Release _ -> Optional.of("began an erasure of history");
+      case HistoryCommand.OutdateWrites _ -> Optional.of("began a rebuild");
+      case HistoryCommand.Reinstate rebuilt ->
+          Optional.of("handed in rebuilt partitions: " + rebuilt.copies().size());
+      case HistoryCommand.Inherit _ -> Optional.of("took over an earlier cluster's objects");
+      case HistoryCommand.Unfollow(String bucket) -> Optional.of("forgot the copy in " + bucket);
+      case HistoryCommand.Limit _,
+          HistoryCommand.Take _,
+          HistoryCommand.Schedule _,
+          HistoryCommand.Describe _,
+          HistoryCommand.Drop _,
+          HistoryCommand.Forget _,
+          HistoryCommand.Advance _,
+          HistoryCommand.Swept _,
+          HistoryCommand.InheritMore _,
+          HistoryCommand.Pass _,
+          HistoryCommand.Settle _,
+          HistoryCommand.Follow _ ->
+          Optional.empty();
+    };
   }
 
   /** A report may have been on its way while the cluster was put back to a snapshot (K19). */

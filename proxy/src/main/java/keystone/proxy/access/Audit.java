@@ -4,14 +4,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import keystone.runtime.AuditLogger;
 import org.slf4j.spi.LoggingEventBuilder;
 
 /** Writes the audit trail to the proxy's log, under the name {@code Audit}. */
 public final class Audit {
-  private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
-
   private Audit() {}
 
   public static void record(Identity actor, String action) {
@@ -24,7 +21,8 @@ public final class Audit {
 
   static LoggingEventBuilder line(String event, Identity actor) {
     LoggingEventBuilder line =
-        LOG.atInfo()
+        AuditLogger.LOG
+            .atInfo()
             .addKeyValue("event", event)
             .addKeyValue("user", actor)
             .addKeyValue("team", actor.team());

@@ -15,10 +15,8 @@ import keystone.model.read.ReadSpec;
  * An audit rule, by the tokens of a catalog.
  *
  * @param tokens its types, or the identifying labels of the vertices that can have its label
- * @param keyed those among them whose key is its property
- * @param released those whose key it was, so that both ids and rows tell of it (U14)
  */
-record AuditRule(Privilege source, BitSet tokens, BitSet keyed, BitSet released, int property) {
+record AuditRule(Privilege source, BitSet tokens, int property) {
 
   static List<AuditRule> of(Catalog catalog) {
     return catalog.access().audited().stream().map(rule -> of(rule, catalog)).toList();
@@ -39,15 +37,20 @@ record AuditRule(Privilege source, BitSet tokens, BitSet keyed, BitSet released,
     }
     int property =
         rule.property() == null ? Catalog.UNKNOWN : catalog.properties().token(rule.property());
-    BitSet keyed = new BitSet();
-    catalog.keys().stream()
-        .filter(key -> onVertices && key.property() == property)
-        .forEach(key -> keyed.set(key.label()));
-    BitSet released = new BitSet();
-    catalog.formerKeys().stream()
-        .filter(key -> onVertices && key.property() == property)
-        .forEach(key -> released.set(key.label()));
-    return new AuditRule(rule, tokens, keyed, released, property);
+    return new AuditRule(rule, tokens, property);
+  }
+
+  /** Whether its property is this label's key in the catalog of a read, which may be an old one. */
+  boolean isKeyOf(int label, Catalog catalog) {
+    Catalog.Key key = source.target() == Target.NODE ? catalog.key(label) : null;
+    return key != null && key.property() == property;
+  }
+
+  /** Whether it has been that, so that both ids and rows tell of it (U14). */
+  boolean wasKeyOf(int label, Catalog catalog) {
+    return source.target() == Target.NODE
+        && catalog.formerKeys().stream()
+            .anyMatch(key -> key.label() == label && key.property() == property);
   }
 
   boolean is(Action action, Target target) {

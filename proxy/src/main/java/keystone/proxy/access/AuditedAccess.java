@@ -6,6 +6,7 @@ import keystone.model.PropertyMap;
 import keystone.model.access.Action;
 import keystone.model.access.Privilege;
 import keystone.model.access.Privilege.Target;
+import keystone.model.catalog.Catalog;
 import keystone.model.read.Filter;
 import keystone.query.graph.Visibility;
 import keystone.query.result.UnknownName;
@@ -13,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the audit rules that a transaction's reads and writes meet. A token may stand for any. */
 record AuditedAccess(List<AuditRule> rules, AuditTrail trail) {
-  void reading(Target target, int token, IntPredicate used, Visibility visible) {
+  void reading(Target target, int token, IntPredicate used, Visibility visible, Catalog catalog) {
     for (AuditRule rule : rules) {
       if (rule.is(Action.READ, target)
-          && rule.covers(token, each -> tells(rule, each, used, visible))) {
+          && rule.covers(token, each -> tells(rule, each, used, visible, catalog))) {
         trail.record(rule.source());
       }
     }
@@ -62,10 +63,11 @@ record AuditedAccess(List<AuditRule> rules, AuditTrail trail) {
     }
   }
 
-  private static boolean tells(AuditRule rule, int token, IntPredicate used, Visibility visible) {
-    int property = rule.keyed().get(token) ? Filter.KEY : rule.property();
+  private static boolean tells(
+      AuditRule rule, int token, IntPredicate used, Visibility visible, Catalog catalog) {
+    int property = rule.isKeyOf(token, catalog) ? Filter.KEY : rule.property();
     return tellsBy(property, rule, token, used, visible)
-        || (rule.released().get(token) && tellsBy(Filter.KEY, rule, token, used, visible));
+        || (rule.wasKeyOf(token, catalog) && tellsBy(Filter.KEY, rule, token, used, visible));
   }
 
   private static boolean tellsBy(

@@ -335,7 +335,7 @@ public final class Clearance {
     AuditedAccess audit = audited();
     unsettled.read.add(target, token);
     if (audit != null) {
-      audit.reading(target, token, properties, visibility(catalog));
+      audit.reading(target, token, properties, visibility(catalog), catalog);
     }
   }
 

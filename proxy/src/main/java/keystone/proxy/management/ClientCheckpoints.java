@@ -223,6 +223,7 @@ record ClientCheckpoints(ClientManagement client) implements Checkpoints {
   }
 
   private void change(HistoryCommand command, String action, Consumer<HistoryState> check) {
+    client.caller().clearance().requireKept();
     Audit.recording(
         client.caller().identity(),
         List.of(action),

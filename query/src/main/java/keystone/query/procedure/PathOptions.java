@@ -20,6 +20,7 @@ import keystone.query.expression.Constant;
 import keystone.query.expression.VerticesById;
 import keystone.query.walk.Branch;
 import keystone.query.walk.EdgeFilter;
+import keystone.query.walk.FilterNames;
 import keystone.query.walk.FilterText;
 import keystone.query.walk.Route;
 import keystone.query.walk.VertexFilter;
@@ -86,6 +87,7 @@ final class PathOptions {
             : everyOther(sequence, beginsAtStart ? 1 : 0);
     List<String> labels =
         sequence.isEmpty() ? steps("labelFilter") : everyOther(sequence, beginsAtStart ? 0 : 1);
+    FilterNames.note(execution, labels, edges);
     Route route =
         new Route(
             options.integer("minLevel", -1),

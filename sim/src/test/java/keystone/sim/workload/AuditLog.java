@@ -5,9 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.lang.reflect.Field;
-import keystone.proxy.access.Audit;
+import keystone.runtime.AuditLogger;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** Captures what simulated processes write to the audit log. */
@@ -15,16 +14,8 @@ final class AuditLog {
   private AuditLog() {}
 
   static String during(Runnable work) {
-    return during(LoggerFactory.getLogger(Audit.class), work);
-  }
-
-  static String ofMembersDuring(Runnable work) {
-    return during(LoggerFactory.getLogger("Audit"), work);
-  }
-
-  private static String during(Logger logger, Runnable work) {
     try {
-      return capture(logger, work);
+      return capture(AuditLogger.LOG, work);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

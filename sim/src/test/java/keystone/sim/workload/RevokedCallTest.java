@@ -1,16 +1,13 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A call that waits does not act once its user has lost the right to it. */
-@Tag("known-issue")
 final class RevokedCallTest {
   private static final String NAMED =
       "CALL keystone.checkpoints() YIELD name WHERE name = 'keep' RETURN name";
@@ -33,7 +30,7 @@ final class RevokedCallTest {
     assertThat(db.root(NAMED)).isEqualTo("[keep]");
     cluster.losesTicks = false;
 
-    assertThat(cluster.await(drop)).matches("|FORBIDDEN.*");
-    assumeTrue(!db.root(NAMED).isEmpty(), "Known issue: the right is checked only before the wait");
+    assertThat(cluster.await(drop)).startsWith("FORBIDDEN");
+    assertThat(db.root(NAMED)).isEqualTo("[keep]");
   }
 }

@@ -1,7 +1,6 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
@@ -9,11 +8,9 @@ import keystone.directory.client.AdminClient;
 import keystone.simkit.SimProcess;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.settings.SettingsChoice;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whatever an audit rule covers, and whatever an operator changes, leaves a line. */
-@Tag("known-issue")
 final class UnauditedAccessTest {
   private final SecuredCluster db = new SecuredCluster();
 
@@ -34,9 +31,7 @@ final class UnauditedAccessTest {
 
     db.root("DROP CONSTRAINT patients");
 
-    assumeTrue(
-        AuditLog.during(read).contains("event=read"),
-        "Known issue: rules are worked out for today's keys");
+    assertThat(AuditLog.during(read)).contains("event=read");
   }
 
   @Test
@@ -48,10 +43,20 @@ final class UnauditedAccessTest {
     db.user("ana", "GRANT MATCH {*} ON GRAPH *");
 
     assertThat(linesOfAMiss("MATCH path = (c)-[:IN]->(:Inquiry)")).contains("event=read");
-    assumeTrue(
-        linesOfAMiss("CALL apoc.path.expand(c, 'IN>', '>Inquiry', 1, 1) YIELD path")
-            .contains("event=read"),
-        "Known issue: the labels of a walk's filter are not noted");
+    assertThat(linesOfAMiss("CALL apoc.path.expand(c, 'IN>', '>Inquiry', 1, 1) YIELD path"))
+        .contains("event=read");
+  }
+
+  @Test
+  void aWalkAlongATypeThatNoEdgeHasHad() {
+    db.root(
+        "CREATE CONSTRAINT FOR (c:Client) REQUIRE c.id IS KEY",
+        "CREATE (:Client {id: 2})",
+        "CALL keystone.setAudit({type: 'SUSPECTS'})");
+    db.user("ana", "GRANT MATCH {*} ON GRAPH *");
+
+    assertThat(linesOfAMiss("CALL apoc.path.expand(c, 'SUSPECTS>', '', 1, 1) YIELD path"))
+        .contains("event=read");
   }
 
   @Test
@@ -63,10 +68,8 @@ final class UnauditedAccessTest {
     AdminCommand longer = new AdminCommand.Configure(new SettingsChoice(Duration.ofDays(30), null));
     Runnable configure = () -> cluster.await(operator.call(longer, Duration.ofSeconds(10)));
 
-    assertThat(AuditLog.ofMembersDuring(configure)).contains("An operator");
-    assumeTrue(
-        AuditLog.ofMembersDuring(cluster::beginErasure).contains("An operator"),
-        "Known issue: the commands of an erasure are not audited");
+    assertThat(AuditLog.during(configure)).contains("An operator");
+    assertThat(AuditLog.during(cluster::beginErasure)).contains("An operator");
   }
 
   private String linesOfAMiss(String search) {
