@@ -44,7 +44,7 @@ public final class ReadRouter {
   private final ReadCounts counts = new ReadCounts();
   private final StandbyLimit standbys = new StandbyLimit();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
-  private final OverloadWaits overloadWaits = new OverloadWaits();
+  private final ShedReads shedReads;
   private boolean hedgingPlanned;
 
   public ReadRouter(Loop loop, Network network, Supplier<Routing> routing, RecentValues recent) {
@@ -53,6 +53,7 @@ public final class ReadRouter {
     this.links = new ReadLinks(loop, network, new Replies());
     this.chooser = new ReplicaChooser(links, standbys);
     this.locators = new Locators(loop, links, routing, recent);
+    this.shedReads = new ShedReads(loop);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }
 
@@ -125,8 +126,8 @@ public final class ReadRouter {
     return loop.schedule(delayNanos, task);
   }
 
-  OverloadWaits overloadWaits() {
-    return overloadWaits;
+  ShedReads shedReads() {
+    return shedReads;
   }
 
   long newRequestId() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -357,11 +358,19 @@ class ReadRouterTest {
   }
 
   @Test
-  void aLastingOverloadStillShedsAReadThatWasHedged() {
-    Cluster cluster = overloadedBesideAPausedNode();
-    long startNanos = cluster.simulation.nowNanos();
-    assertThatThrownBy(() -> cluster.readAndCheck(30)).hasMessageContaining("answer in time");
-    assertThat(cluster.simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(1000));
+  void aReadThatItsPrimaryKeepsSheddingIsAnsweredByAnotherCopy() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    shedFor(cluster, 60_000);
+    assertThat(cluster.readAndCheck(30)).isBetween(Duration.ofSeconds(1), Duration.ofMillis(1200));
+  }
+
+  @Test
+  void aReadThatIsShedOnceLosesLittleTime() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    shedFor(cluster, 5);
+    assertThat(cluster.readAndCheck(30)).isLessThan(Duration.ofMillis(20));
   }
 
   @Test
@@ -397,12 +406,42 @@ class ReadRouterTest {
   }
 
   @Test
-  void manyDoNot() {
+  void soDoManyThoughOnlyAFewAskMeanwhile() {
+    Cluster cluster = new Cluster(1, 3);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    ScriptedReplica crowded = cluster.replicas.getFirst();
+    crowded.askedKeys.clear();
+    shedFor(cluster, 800);
+    int[] asked = {0};
+    cluster.simulation.schedule(
+        MILLISECONDS.toNanos(799), () -> asked[0] = crowded.askedKeys.size() / ownKeys.size());
+
+    assertThat(cluster.streamAndCheck(1000, 30)).isLessThan(Duration.ofMillis(1500));
+
+    assertThat(asked[0]).isBetween(1000, 1000 + 12 * ShedReads.PLACES);
+  }
+
+  @Test
+  void aLastingOverloadRefusesTheExcessAtOnceUntilItIsOver() {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();
+    for (ScriptedReplica replica : cluster.replicas) {
+      replica.reason = ReadReply.Reason.OVERLOADED;
+      replica.refuses = _ -> true;
+    }
+    assertThat(cluster.startReads(ShedReads.PLACES, 30, 1000)).noneMatch(Future::isDone);
+    List<CompletableFuture<List<Long>>> inLine = cluster.startReads(50, 30, 1400);
+    assertThat(inLine).noneMatch(Future::isDone);
+    cluster.simulation.runFor(Duration.ofMillis(200));
+    assertThat(inLine).allMatch(CompletableFuture::isCompletedExceptionally);
+
+    assertThat(cluster.startReads(50, 30, 10))
+        .allSatisfy(read -> assertThat(read.exceptionNow()).hasMessageContaining("answer in time"));
+
+    cluster.replicas.forEach(replica -> replica.refuses = _ -> false);
+    cluster.simulation.runFor(Duration.ofMillis(200));
     shedFor(cluster, 500);
-    assertThatThrownBy(() -> cluster.streamAndCheck(100, 30))
-        .hasMessageContaining("answer in time");
+    cluster.streamAndCheck(100, 30);
   }
 
   private static void shedFor(Cluster cluster, int millis) {
@@ -521,15 +560,12 @@ class ReadRouterTest {
       return streamAndCheck(1, count);
     }
 
-    /** Starts five such reads a millisecond, and returns how long they all took. */
-    Duration streamAndCheck(int reads, int count) {
+    /** Starts five such reads a millisecond, and then lets so much time pass. */
+    List<CompletableFuture<List<Long>>> startReads(int reads, int count, int millis) {
       VertexColumn vertices = new VertexColumn(count);
-      List<Long> expected = new ArrayList<>();
       for (long key = 1; key <= count; key++) {
         vertices.add(0, key, null);
-        expected.addAll(ScriptedReplica.farEnds(key, key % 10 == 0));
       }
-      long startNanos = simulation.nowNanos();
       List<CompletableFuture<List<Long>>> answers = new ArrayList<>();
       for (int read = 0; read < reads; read++) {
         if (read > 0) {
@@ -537,6 +573,20 @@ class ReadRouterTest {
         }
         answers.add(Fiber.submit(proxy, () -> expand(vertices)));
       }
+      if (millis > 0) {
+        simulation.runFor(Duration.ofMillis(millis));
+      }
+      return answers;
+    }
+
+    /** Starts such reads, and returns how long they all took. */
+    Duration streamAndCheck(int reads, int count) {
+      List<Long> expected = new ArrayList<>();
+      for (long key = 1; key <= count; key++) {
+        expected.addAll(ScriptedReplica.farEnds(key, key % 10 == 0));
+      }
+      long startNanos = simulation.nowNanos();
+      List<CompletableFuture<List<Long>>> answers = startReads(reads, count, 0);
       for (CompletableFuture<List<Long>> answer : answers) {
         assertThat(simulation.await(answer, Duration.ofMinutes(1)))
             .containsExactlyInAnyOrderElementsOf(expected);
