@@ -25,20 +25,6 @@ final class OpenDifferencesTest {
     check("MATCH (:G {id: 0}) (()--()--())+ (b:G) RETURN count(DISTINCT b)", "[[18]]", "TIMED_OUT");
   }
 
-  /** The subquery gives all its rows for one account before the first of them is debited. */
-  @Test
-  void aFilterInAnEarlierSubquerySeesTheCallsForItsEarlierRows() {
-    database.run("CREATE (a:A {b: 100})-[:T {v: 60}]->(), (a)-[:T {v: 60}]->()");
-
-    check(
-        """
-        MATCH (a:A) CALL (a) { MATCH (a)-[t:T]->() WHERE a.b >= t.v RETURN t }
-        CALL apoc.atomic.subtract(a, 'b', t.v) YIELD newValue RETURN newValue
-        """,
-        "[[40]]",
-        "[[40], [-20]]");
-  }
-
   private void check(String statement, String right, String known) {
     String outcome = outcomeOf(statement);
 

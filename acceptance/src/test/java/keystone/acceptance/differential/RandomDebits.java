@@ -21,6 +21,14 @@ final class RandomDebits {
           "MATCH (a)-[:OWNER]->() WHERE a.balance >= v",
           "CALL (a, v) { WITH * WHERE a.balance >= v RETURN 1 AS enough }");
 
+  /** Each # stands for a MATCH of what the account owes. */
+  private static final List<String> SUBQUERIES =
+      List.of(
+          "CALL (a) { # RETURN o.v AS v }",
+          "CALL (a) { # RETURN o.v AS v UNION ALL # RETURN o.v AS v }",
+          "CALL (a) { CALL (a) { # RETURN o } RETURN o.v AS v }",
+          "OPTIONAL CALL (a) { # RETURN o } WITH a, coalesce(o.v, 0) AS v");
+
   private static final List<String> BETWEEN =
       List.of("", "", "CALL apoc.lock.nodes([a])", "OPTIONAL MATCH (a)-[:NONE]->(none)");
 
@@ -53,11 +61,13 @@ final class RandomDebits {
         "UNWIND [%s] AS row WITH row[0] AS id, row[1] AS v MATCH (a:Account {id: id}) "
             .formatted(rows);
     boolean eager = dice.percent(30);
+    String owed = "MATCH (a)-[o:OWES]->() " + dice.maybe(eager ? 0 : 70, "WHERE a.balance >= o.v");
+    String first = "MATCH (a:Account {id: 1}) ";
     String start =
-        dice.percent(50)
-            ? byRow + dice.maybe(eager ? 0 : 50, "WHERE a.balance >= v")
-            : "MATCH (a:Account {id: 1})-[o:OWES]->() %s WITH a, o.v AS v"
-                .formatted(dice.maybe(eager ? 0 : 50, "WHERE a.balance >= o.v"));
+        dice.of(
+            byRow + dice.maybe(eager ? 0 : 50, "WHERE a.balance >= v"),
+            first + owed + " WITH a, o.v AS v",
+            first + dice.of(SUBQUERIES).replace("#", owed));
     String call = "CALL apoc.atomic." + dice.of(CALLS) + " YIELD newValue";
     String turn =
         String.join(

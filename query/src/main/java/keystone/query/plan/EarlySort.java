@@ -67,7 +67,7 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
 
   /** The second projection, for rows that are already in its order. */
   Projection unsorted() {
-    return new Projection(false, false, next.items(), List.of(), next.skip(), next.limit());
+    return new Projection(false, next.star(), next.items(), List.of(), next.skip(), next.limit());
   }
 
   /**

@@ -141,6 +141,22 @@ final class Effects {
         || meet(created, other.read);
   }
 
+  /**
+   * Whether these writes may as well be made after the later clauses. If they delete, those may
+   * still use properties, since they could only have failed for it.
+   */
+  boolean mayFollow(Effects later) {
+    boolean missesDeletes =
+        !later.created.isEmpty()
+            || later.read.stream().anyMatch(part -> part.kind != Kind.PROPERTY);
+    return !(deletes && missesDeletes)
+        && !later.deletes
+        && !later.disturbs(this)
+        && !meet(changed, later.read)
+        && !meet(created, later.read)
+        && !meet(changed, later.changed);
+  }
+
   /** Counts each name that these look up as a read of that property, be it only a key of a map. */
   Effects addLookups(List<Assignment> assignments) {
     Mentions mentions = new Mentions();
@@ -215,14 +231,17 @@ final class Effects {
 
   private void call(Clause.CallProcedure call) {
     call.arguments().forEach(add(call.where())::add);
-    if (call.procedure().traits().has(Traits.READS_GRAPH)) {
+    if (call.procedure().traits().has(Traits.READS_GRAPH)
+        && !Procedures.readsOneProperty(call.procedure())) {
       readAll();
     }
     if (Procedures.changesOneProperty(call.procedure())) {
-      changed.add(
+      Part property =
           new Part(
               Kind.PROPERTY,
-              call.arguments().get(1) instanceof Expression.Literal(String name) ? name : null));
+              call.arguments().get(1) instanceof Expression.Literal(String name) ? name : null);
+      read.add(property);
+      changed.add(property);
     } else if (call.procedure().access() == Procedure.Access.WRITE) {
       changed.addAll(read);
       deletes = true;

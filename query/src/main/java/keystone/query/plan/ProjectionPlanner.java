@@ -81,7 +81,14 @@ final class ProjectionPlanner {
     bindItems(item -> !items.containsKey(item.name()));
     builder.scope = withItems(builder.scope);
     builder.filter(where);
-    builder.scope = withItems(before.onlyImports());
+    if (!projection.star()) {
+      builder.scope = withItems(before.onlyImports());
+    }
+  }
+
+  /** The same projection, after which all that its WHERE could see stays in scope. */
+  static Projection keepingScope(Projection of) {
+    return new Projection(of.distinct(), true, of.items(), of.orderBy(), of.skip(), of.limit());
   }
 
   private boolean guardsWrite(Projection.Item item) {

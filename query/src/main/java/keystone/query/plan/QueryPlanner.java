@@ -30,6 +30,7 @@ import keystone.query.relational.UnionStep;
 import keystone.query.write.Batching;
 import keystone.query.write.DeleteStep;
 import keystone.query.write.WritingApplyStep;
+import org.jspecify.annotations.Nullable;
 
 /** Plans a query's clauses, one after another, on to a builder. */
 final class QueryPlanner {
@@ -44,11 +45,16 @@ final class QueryPlanner {
 
   /** Returns what each of the query's columns is bound to. */
   List<Binding> plan(Query query) {
+    return plan(query, null);
+  }
+
+  /** Takes the way to the calls that each of its rows must reach before the next is worked out. */
+  private List<Binding> plan(Query query, @Nullable WayToCalls way) {
     return switch (query) {
-      case Query.Union union -> union(union);
+      case Query.Union union -> union(union, way);
       case Query.Single single -> {
         if (!PageByIdPlanner.tryPlan(builder, single.clauses())) {
-          plan(single.clauses());
+          planClauses(single.clauses(), way);
         }
         yield single.columns().stream().map(builder.scope::get).toList();
       }
@@ -56,14 +62,18 @@ final class QueryPlanner {
   }
 
   void plan(List<Clause> clauses) {
-    Turns turns = new Turns(builder, joins() ? CreatePlanner.joinAdjacent(clauses) : clauses);
-    plan(turns.clauses(), turns, false);
+    planClauses(clauses, null);
   }
 
-  /** Takes whether they are run for one row at a time. */
-  private void plan(List<Clause> clauses, Turns turns, boolean inTurn) {
+  private void planClauses(List<Clause> clauses, @Nullable WayToCalls way) {
+    Turns turns = new Turns(builder, joins() ? CreatePlanner.joinAdjacent(clauses) : clauses, way);
+    plan(turns.clauses(), new TurnPlanner(builder, turns, null, way != null));
+  }
+
+  void plan(List<Clause> clauses, TurnPlanner inTurns) {
     Deque<Clause> rest = new ArrayDeque<>(clauses);
-    boolean oneRow = inTurn;
+    Turns turns = inTurns.turns();
+    boolean oneRow = inTurns.isInTurn();
     while (!rest.isEmpty()) {
       noteLabelChanges(rest.element());
       Clause clause = rest.remove();
@@ -75,7 +85,10 @@ final class QueryPlanner {
       }
       boolean startsTurn = !oneRow && turns.startAt(clause);
       switch (clause) {
-        case Clause _ when startsTurn -> inTurn(turns.take(clause, rest), turns);
+        case Clause _ when startsTurn -> inTurns.planTurn(clause, rest);
+        case Clause _ when inTurns.postpones(clause) -> inTurns.postpone(clause);
+        case Clause.CallSubquery call when turns.wayFrom(call) != null ->
+            inTurns.planFeeding(subquery(call, turns.wayFrom(call)), call.optional(), rest);
         case Clause.Match match when readsLate(match) ->
             new DynamicClausePlanner(builder).plan(match);
         case Clause.Merge merge when readsLate(List.of(merge.pattern())) ->
@@ -90,7 +103,7 @@ final class QueryPlanner {
         case Clause.Return last -> new ProjectionPlanner(builder, last.projection()).plan(null);
         case Clause.Create create -> new CreatePlanner(builder).plan(create);
         case Clause.Merge merge -> merge(merge);
-        case Clause.Update update -> update(update, rest);
+        case Clause.Update update -> update(update, rest, turns);
         case Clause.Delete delete -> delete(delete);
         case Clause.Foreach foreach -> foreach(foreach);
         case Clause.CallSubquery call when call.batching() != null -> {
@@ -115,19 +128,7 @@ final class QueryPlanner {
         builder.markOrdered();
       }
     }
-  }
-
-  /** Plans clauses that each row must have passed before the next row enters them. */
-  private void inTurn(List<Clause> clauses, Turns turns) {
-    builder.markWritten();
-    List<Evaluator> vertices = Turns.verticesOf(clauses, builder.scope);
-    Builder inner = builder.nested(builder.scope.copy());
-    new QueryPlanner(inner).plan(clauses, turns, true);
-    builder.add(WritingApplyStep.inTurn(inner.pipeline, vertices));
-    builder.adopt(inner, false);
-    builder.scope = inner.scope;
-    builder.markWritten();
-    builder.markOrdered();
+    inTurns.end();
   }
 
   /** Within these clauses, a later row may meet a label that an earlier one has changed. */
@@ -165,9 +166,11 @@ final class QueryPlanner {
    * In a subquery, neighbouring clauses that meet become one step. It finishes each outer row
    * before the next, so the subquery can still take many rows at once.
    */
-  private void update(Clause.Update first, Deque<Clause> rest) {
+  private void update(Clause.Update first, Deque<Clause> rest, Turns turns) {
     List<Clause.Update> run = new ArrayList<>(List.of(first));
-    while (builder.isNested() && rest.peek() instanceof Clause.Update) {
+    while (builder.isNested()
+        && rest.peek() instanceof Clause.Update next
+        && !turns.isPostponed(next)) {
       noteLabelChanges(rest.element());
       run.add((Clause.Update) rest.remove());
     }
@@ -237,7 +240,7 @@ final class QueryPlanner {
     }
   }
 
-  private List<Binding> union(Query.Union union) {
+  private List<Binding> union(Query.Union union, @Nullable WayToCalls way) {
     List<String> names = union.columns();
     int[] slots = names.stream().mapToInt(_ -> builder.newSlot()).toArray();
     int partSlot = builder.newSlot();
@@ -245,7 +248,7 @@ final class QueryPlanner {
     List<Pipeline> parts = new ArrayList<>();
     for (Query.Single part : union.parts()) {
       Builder inner = builder.nested(builder.scope.copy());
-      List<Binding> columns = new QueryPlanner(inner).plan(part);
+      List<Binding> columns = new QueryPlanner(inner).plan(part, way);
       for (int i = 0; i < slots.length; i++) {
         inner.projectInto(slots[i], columns.get(i).value(), names.get(i));
       }
@@ -255,7 +258,8 @@ final class QueryPlanner {
     }
     int[] filled =
         IntStream.concat(Arrays.stream(slots), IntStream.of(partSlot, rankSlot)).toArray();
-    builder.add(new UnionStep(parts, filled, builder.isNested() && Mentions.of(union).writes));
+    boolean holds = way == null && builder.isNested() && Mentions.of(union).writes;
+    builder.add(new UnionStep(parts, filled, holds));
     builder.ranks = List.of(new Slot(partSlot), new Slot(rankSlot));
     List<Evaluator> outputs = Arrays.stream(slots).<Evaluator>mapToObj(Slot::new).toList();
     if (!union.all()) {
@@ -313,23 +317,42 @@ final class QueryPlanner {
 
   /** Plans it to run in the transaction that it is in, whatever its batching. */
   void call(Clause.CallSubquery call) {
-    Map<String, Binding> imports = new HashMap<>();
-    call.imports().forEach(name -> imports.put(name, builder.scope.get(name)));
-    Builder inner =
-        builder.nested(
-            call.importing() == Clause.Importing.LEADING_WITH
-                ? new Scope(Map.of(), imports)
-                : new Scope(imports, Map.of()));
     Mentions mentions = Mentions.of(call.query());
-    boolean writes = mentions.writes;
+    boolean returns = !call.query().columns().isEmpty();
     Batching batching =
-        writes && mentions.procedures.isEmpty() && call.query() instanceof Query.Single(var body)
-            ? Effects.batching(builder.context, inner.scope, body)
+        mentions.writes
+                && mentions.procedures.isEmpty()
+                && call.query() instanceof Query.Single(var body)
+            ? Effects.batching(builder.context, scopeOf(call), body)
             : Batching.NEVER;
-    if (writes) {
+    if (mentions.writes) {
       builder.markWritten();
     }
-    List<Binding> columns = new QueryPlanner(inner).plan(call.query());
+    Pipeline inner = subquery(call, null);
+    if (mentions.writes) {
+      Correlation results = returns ? new Correlation(inner, call.optional()) : null;
+      builder.add(new WritingApplyStep(inner, results, batching));
+      builder.markWritten();
+    } else {
+      builder.add(returns ? new ApplyStep(inner, call.optional()) : new CheckStep(inner));
+    }
+  }
+
+  private Scope scopeOf(Clause.CallSubquery call) {
+    Map<String, Binding> imports = new HashMap<>();
+    call.imports().forEach(name -> imports.put(name, builder.scope.get(name)));
+    return call.importing() == Clause.Importing.LEADING_WITH
+        ? new Scope(Map.of(), imports)
+        : new Scope(imports, Map.of());
+  }
+
+  /** Plans its query, and binds its columns. */
+  private Pipeline subquery(Clause.CallSubquery call, @Nullable WayToCalls way) {
+    if (way != null) {
+      builder.markWritten();
+    }
+    Builder inner = builder.nested(scopeOf(call));
+    List<Binding> columns = new QueryPlanner(inner).plan(call.query(), way);
     for (int i = 0; i < columns.size(); i++) {
       String name = call.query().columns().get(i);
       // Always a slot of the subquery's own, which is what makes it null if there is no row.
@@ -340,17 +363,7 @@ final class QueryPlanner {
               ? new Binding.Vertex(slot, vertex.label(), vertex.mayBeNull() || call.optional())
               : new Binding.Value(new Slot(slot)));
     }
-    if (writes) {
-      Correlation results =
-          columns.isEmpty() ? null : new Correlation(inner.pipeline, call.optional());
-
-      builder.add(new WritingApplyStep(inner.pipeline, results, batching));
-      builder.markWritten();
-    } else if (columns.isEmpty()) {
-      builder.add(new CheckStep(inner.pipeline));
-    } else {
-      builder.add(new ApplyStep(inner.pipeline, call.optional()));
-    }
+    return inner.pipeline;
   }
 
   void call(Clause.CallProcedure call) {

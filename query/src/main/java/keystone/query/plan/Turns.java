@@ -1,13 +1,16 @@
 package keystone.query.plan;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the clauses through which rows must go one at a time. Neo4j calls a procedure for each row
  * as it comes, so a later row's arguments see what the call wrote. For {@code apoc.atomic}, so do
  * the clauses before it, back to the last one that sorts, groups, cuts or waits for all its rows.
+ * That goes on into the subqueries among them.
  *
  * <p>Only clauses that read what the call writes take turns. The others still share their rounds.
  */
@@ -29,27 +33,22 @@ final class Turns {
   // For each clause that reads what a call writes, the last such call.
   private final IdentityHashMap<Clause, Clause> ends = new IdentityHashMap<>();
 
-  // The calls that rows would reach from the clause at hand without waiting, last first.
-  private final List<Clause> ahead = new ArrayList<>();
-  // The other clauses on their way there, in order.
-  private final List<Clause> onTheWay = new ArrayList<>();
+  private final IdentityHashMap<Clause, WayToCalls> feeding = new IdentityHashMap<>();
+  private final Set<Clause> postponed = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  Turns(Builder builder, List<Clause> written) {
+  private final @Nullable WayToCalls outer;
+  // From the clause at hand.
+  private final WayToCalls way;
+
+  /** For a subquery that {@linkplain #wayFrom feeds calls}, takes the way to them. */
+  Turns(Builder builder, List<Clause> written, @Nullable WayToCalls outer) {
     this.builder = builder;
+    this.outer = outer;
+    this.way = outer == null ? new WayToCalls() : outer.copy();
     for (int at = written.size() - 1; at >= 0; at--) {
-      Clause clause = written.get(at);
-      if (ahead.isEmpty() || !passesRowsOn(clause)) {
-        ahead.clear();
-        onTheWay.clear();
-      }
-      if (isWritingCall(clause)) {
-        addCall(clause);
-      } else if (ahead.isEmpty()) {
-        clauses.add(clause);
-      } else if (clause instanceof Clause.Match match) {
-        addMatch(match, written.subList(0, at));
-      } else {
-        add(clause, effects().addAll(List.of(clause)));
+      List<Clause> earlier = written.subList(0, at);
+      for (Clause part : split(written.get(at), earlier).reversed()) {
+        add(part, earlier);
       }
     }
   }
@@ -61,6 +60,16 @@ final class Turns {
 
   boolean startAt(Clause clause) {
     return ends.containsKey(clause);
+  }
+
+  /** Whether it is a write that must wait for the end of the turns, if it is part of any. */
+  boolean isPostponed(Clause clause) {
+    return postponed.contains(clause);
+  }
+
+  /** For a subquery that returns rows, and reads what later calls write for them. Else null. */
+  @Nullable WayToCalls wayFrom(Clause subquery) {
+    return feeding.get(subquery);
   }
 
   /** Takes the clauses of the turn that starts at one, and of any turn that starts among them. */
@@ -139,46 +148,115 @@ final class Turns {
             .toList());
   }
 
+  /**
+   * Takes a WHERE that reads what a call writes out of a clause that would not take turns for it.
+   */
+  private List<Clause> split(Clause clause, List<Clause> earlier) {
+    if (way.isEmpty()) {
+      return List.of(clause);
+    }
+    Predicate<Expression> isDisturbed =
+        term -> way.lastToDisturb(builder, effects().add(term)) != null;
+    Predicate<@Nullable Expression> isLate =
+        where -> Expressions.conjuncts(where).stream().anyMatch(isDisturbed);
+    return switch (clause) {
+      case Clause.Match match when isLate.test(match.where()) ->
+          new LateTerms(builder, effects().addAll(earlier).bound(), isDisturbed).split(match);
+      case Clause.With(var items, var where) when !streams(items) && isLate.test(where) ->
+          List.of(
+              new Clause.With(ProjectionPlanner.keepingScope(items), null),
+              new Clause.With(Projection.of(items.names()), where));
+      case Clause.CallProcedure(var procedure, var arguments, var yields, var where)
+          when isLate.test(where) ->
+          List.of(
+              new Clause.CallProcedure(procedure, arguments, yields, null),
+              new Clause.With(LateTerms.EVERYTHING, where));
+      default -> List.of(clause);
+    };
+  }
+
+  private void add(Clause clause, List<Clause> earlier) {
+    clauses.add(clause);
+    WayToCalls after = way.copy();
+    if (way.isEmpty() || !passesRowsOn(clause, earlier)) {
+      way.clear();
+    }
+    boolean writingCall = isWritingCall(clause);
+    if (way.isEmpty() && !writingCall) {
+      return;
+    }
+
+    // What a procedure reads by itself, it reads in turn.
+    Effects reads =
+        writingCall && clause instanceof Clause.CallProcedure
+            ? argumentsOf(clause)
+            : effects().addAll(List.of(clause));
+    Clause end = way.lastToDisturb(builder, reads);
+    if (end != null) {
+      ends.put(clause, outer != null && outer.hasCall(end) ? clauses.getFirst() : end);
+      if (clause instanceof Clause.CallSubquery call && !call.query().columns().isEmpty()) {
+        feeding.put(clause, after);
+      }
+    } else if (writingCall && effects().addAll(List.of(clause)).disturbs(argumentsOf(clause))) {
+      ends.put(clause, clause);
+    }
+
+    if (writingCall) {
+      Clause rest = otherWrites(clause);
+      if (way.isEmpty() && rest != null) {
+        way.add(builder, rest, false, postponed::add);
+      }
+      way.addCall(clause);
+    }
+  }
+
   /** Whether Neo4j would pass each row on before it takes the next. */
-  private boolean passesRowsOn(Clause clause) {
+  private boolean passesRowsOn(Clause clause, List<Clause> earlier) {
     if (isWritingCall(clause)) {
       Clause rest = otherWrites(clause);
       return Mentions.of(clause).procedures.stream().noneMatch(Procedures::movesElements)
-          && !effects().addAll(onTheWay).disturbs(argumentsOf(clause))
-          && (rest == null || mayJoinTheWay(rest));
+          && !effects().addAll(way.clauses()).disturbs(argumentsOf(clause))
+          && (rest == null || way.add(builder, rest, false, postponed::add));
     }
     boolean streams =
         switch (clause) {
-          case Clause.With(Projection items, _) ->
-              !items.distinct()
-                  && !items.aggregates()
-                  && items.orderBy().isEmpty()
-                  && items.skip() == null
-                  && items.limit() == null;
+          case Clause.With(Projection items, _) -> streams(items);
+          case Clause.Return(Projection items) -> streams(items);
           case Clause.CallSubquery call when call.batching() != null -> false;
           default -> Mentions.of(clause).procedures.stream().noneMatch(Procedure::administers);
         };
-    return streams && mayJoinTheWay(clause);
+    return streams && way.add(builder, clause, onlyWrites(clause, earlier), postponed::add);
   }
 
-  private boolean mayJoinTheWay(Clause clause) {
-    onTheWay.addFirst(clause);
-    return Effects.areIndependent(builder.context, builder.scope, onTheWay);
+  private static boolean streams(Projection items) {
+    return !items.distinct()
+        && !items.aggregates()
+        && items.orderBy().isEmpty()
+        && items.skip() == null
+        && items.limit() == null;
   }
 
-  /**
-   * What a procedure reads by itself, it reads in turn. So does all of a subquery that calls one.
-   */
-  private void addCall(Clause clause) {
-    Clause rest = otherWrites(clause);
-    if (ahead.isEmpty() && rest != null) {
-      onTheWay.add(rest);
-    }
-    ahead.add(clause);
-    add(clause, argumentsOf(clause));
-    if (Mentions.of(clause).procedures.stream().noneMatch(Procedures::changesOneProperty)) {
-      ahead.removeLast();
-    }
+  /** Whether it writes, binds nothing, and passes each row on as it is. */
+  private boolean onlyWrites(Clause clause, List<Clause> earlier) {
+    return switch (clause) {
+      case Clause.Update _, Clause.Delete _, Clause.Foreach _ -> true;
+      case Clause.CallSubquery call ->
+          call.query().columns().isEmpty()
+              && Mentions.of(call).writes
+              && Mentions.of(call).procedures.isEmpty();
+      case Clause.Create(var patterns) -> namesOnly(patterns, effects().addAll(earlier).bound());
+      default -> false;
+    };
+  }
+
+  private static boolean namesOnly(List<PathPattern> patterns, Set<String> bound) {
+    return patterns.stream()
+        .allMatch(path ->
+            path.variable() == null
+                && path.nodes().stream()
+                    .allMatch(node -> node.variable() == null || bound.contains(node.variable()))
+                && path.links().stream()
+                    .allMatch(link -> ((PathPattern.Relationship) link).variable() == null));
   }
 
   private Effects argumentsOf(Clause clause) {
@@ -187,32 +265,6 @@ final class Turns {
       call.arguments().forEach(reads::add);
     }
     return reads;
-  }
-
-  private void add(Clause clause, Effects reads) {
-    clauses.add(clause);
-    Clause end = lastToDisturb(reads);
-    if (end != null) {
-      ends.put(clause, end);
-    }
-  }
-
-  private void addMatch(Clause.Match match, List<Clause> earlier) {
-    Predicate<Expression> isDisturbed = term -> lastToDisturb(effects().add(term)) != null;
-    List<Clause> parts =
-        Expressions.conjuncts(match.where()).stream().anyMatch(isDisturbed)
-            ? new LateTerms(builder, effects().addAll(earlier).bound(), isDisturbed).split(match)
-            : List.of(match);
-    for (Clause part : parts.reversed()) {
-      add(part, effects().addAll(List.of(part)));
-    }
-  }
-
-  private @Nullable Clause lastToDisturb(Effects reads) {
-    return ahead.stream()
-        .filter(call -> effects().addAll(List.of(call)).disturbs(reads))
-        .findFirst()
-        .orElse(null);
   }
 
   private Effects effects() {

@@ -58,6 +58,11 @@ public final class Procedures {
     return AtomicProcedures.ALL.stream().anyMatch(each -> each.procedure().equals(procedure));
   }
 
+  /** Whether that property is also all that it reads. */
+  public static boolean readsOneProperty(Procedure procedure) {
+    return changesOneProperty(procedure) && !procedure.name().equals("apoc.atomic.update");
+  }
+
   /** Whether a call may give vertices and edges other ids. */
   public static boolean movesElements(Procedure procedure) {
     return procedure.equals(VertexMerge.DEFINITION.procedure());

@@ -1,0 +1,33 @@
+# A guard in a subquery missed the calls that follow it
+
+**Found by** the tester of the fixes to guards and writing procedures. The relatives were found by reading `Turns` for every place that ended a turn.
+
+**How it showed.** `CALL (a) { MATCH (a)-[t]->() WHERE a.b >= t.v RETURN t } CALL apoc.atomic.subtract(a, 'b', t.v)` left -20 of 100. So did a guard:
+
+- in a subquery that has a call of its own;
+- in the `WHERE` of a `WITH` that sorts, groups or cuts, or of a `YIELD`;
+- before a `DELETE`, or before a write of something that the guard or its `MATCH` reads, as in `WHERE ... AND t.paid IS NULL SET t.paid = true`.
+
+**Cause.** `Turns` judged whole clauses. A subquery gave all its rows for one outer row at once, a `WHERE` shared the fate of its clause, and a
+write that an earlier clause must not see ended the turn.
+
+**Fix.** The `WayToCalls` goes on into a subquery, whose turns then pass each row on at once (`TurnStep`). Such a `WHERE` becomes a clause of its own.
+A write that only earlier clauses could see notes its rows, and is made after the last turn (`PostponedWrite`).
+
+| Option that lost | Why |
+|---|---|
+| Write the subquery's clauses out in the outer query | Names clash, and a `UNION` or an aggregate has no such form |
+| Move the later clauses into the subquery | Each part of a `UNION` needs a copy, and `OPTIONAL CALL` needs one for its row of nulls |
+| Make the write in its turn | A later row's guard would see it, and fail on a deleted edge that two rows share |
+
+**A wrong guess.** The first postponed `SET` was not postponed, since every writing procedure counted as reading the whole graph. All of
+`apoc.atomic` but `update` now read one property.
+
+**What no order can give.** If a clause between a write and the call reads that write, it must see the writes of all rows, and those need all the
+guards first. The guards then see no call, as in Neo4j. The same holds for a write that both reads what the call writes and changes what the guard
+reads, and for one that changes what the guard reads and binds a variable. These two could be mended, and are not.
+
+**Cost.** Such a subquery's rows go one at a time. A property of an element whose `DELETE` is postponed can still be read before the call, where
+that used to fail.
+
+**Tests.** Three paragraphs of `known-answers.txt`, and the subqueries of `RandomDebits`, which `EffectsTest` compares with APOC.
