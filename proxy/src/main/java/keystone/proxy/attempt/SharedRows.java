@@ -1,6 +1,7 @@
 package keystone.proxy.attempt;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.value.RowLimit;
 import keystone.proxy.records.FetchedRows;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Guess;
@@ -38,6 +40,9 @@ public final class SharedRows {
 
   /** The net change of each row, which holds it exclusively. */
   private final Map<VertexId, Change> sum = new LinkedHashMap<>();
+
+  /** For each row that has been changed, at least its encoded size. */
+  private final Map<VertexId, Long> boundBytes = new HashMap<>();
 
   /** The ends of new edges. */
   private final Set<VertexId> guarded = new HashSet<>();
@@ -71,6 +76,37 @@ public final class SharedRows {
   /** The failure of a statement that needs more than a group can give. No client sees it. */
   static KeystoneException doesNotFit() {
     return new KeystoneException(ErrorCode.CONFLICT, "The statement must run alone");
+  }
+
+  /**
+   * Whether a statement's changes leave each row within the {@link RowLimit}. If so, they must be
+   * added. Storage sees only the sum, in which a later statement may have shrunk the row again.
+   */
+  public boolean tryToMakeRoom(List<Change> changes) {
+    Map<VertexId, Long> after = new HashMap<>();
+    for (Change change : changes) {
+      if (RowChanges.isOne(change)) {
+        after.put(change.vertex(), boundAfter(change));
+      }
+    }
+    boolean fits = after.values().stream().allMatch(bytes -> bytes <= RowLimit.BYTES);
+    if (fits) {
+      boundBytes.putAll(after);
+    }
+    return fits;
+  }
+
+  /** Encodes the whole row only at its first change, and when it may be over the limit. */
+  private long boundAfter(Change change) {
+    Long before = boundBytes.get(change.vertex());
+    if (before != null && change instanceof Change.PatchVertex patch) {
+      long bound = before + RowLimit.sizeOf(patch.patch());
+      if (bound <= RowLimit.BYTES) {
+        return bound;
+      }
+    }
+    PropertyMap row = RowChanges.apply(change, rows.get(change.vertex()));
+    return row == null ? 0 : RowLimit.sizeOf(row);
   }
 
   /** Lays a statement's changes over the rows, for those that follow it. */

@@ -206,6 +206,10 @@ final class Group {
               new StaleSnapshot(ErrorCode.CONFLICT, "What the transaction writes was reserved")));
       return false;
     }
+    if (!rows.tryToMakeRoom(layer.changes())) {
+      member.end(new Ending.Alone());
+      return false;
+    }
     rows.add(layer.changes());
     rows.add(holds);
     lifeline.checkpoint();

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Rows that are close to their limit of 16 MiB. */
-@Tag("known-issue")
 final class FullRowTest {
   private static final int LIMIT_BYTES = 16 << 20;
 
@@ -41,12 +40,13 @@ final class FullRowTest {
     }
 
     assertThat(small.stream().map(cluster::await)).containsOnly("");
-    List<String> outcomes = tooLarge.stream().map(cluster::await).toList();
-    assertThat(outcomes).allMatch(outcome -> outcome.matches("|LIMIT_EXCEEDED.*"));
-    assumeTrue(!outcomes.contains(""), "Known issue: only a group's last row is measured");
+    assertThat(tooLarge.stream().map(cluster::await))
+        .allMatch(outcome -> outcome.startsWith("LIMIT_EXCEEDED"));
+    assertThat(cluster.run(0, "MATCH (d:Doc) RETURN d.n")).isEqualTo("[4]");
   }
 
   @Test
+  @Tag("known-issue")
   void aKeyThatDoesNotFitIntoItsRowIsReleased() {
     assertThat(create("k".repeat(4000), LIMIT_BYTES - 2000)).isEmpty();
 

@@ -1,5 +1,7 @@
 package keystone.store.job;
 
+import static keystone.model.value.RowLimit.sizeOf;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,7 +15,6 @@ import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
-import keystone.model.io.ByteWriter;
 import keystone.model.value.RowLimit;
 import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
@@ -193,11 +194,5 @@ public final class RowSizes {
       case Change.ReplaceEdge replace -> replace.properties();
       default -> PropertyMap.EMPTY;
     };
-  }
-
-  private static int sizeOf(PropertyMap row) {
-    ByteWriter out = new ByteWriter();
-    row.write(out);
-    return out.size();
   }
 }
