@@ -43,6 +43,11 @@ public class KeystoneException extends RuntimeException {
     return new KeystoneException(ErrorCode.UNSUPPORTED, construct + " is not supported yet");
   }
 
+  /** The message without its word on what was undone, for another that tells what stays. */
+  public String reason() {
+    return getMessage().replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
+  }
+
   public ErrorCode code() {
     return code;
   }

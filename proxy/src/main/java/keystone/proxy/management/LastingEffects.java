@@ -43,10 +43,6 @@ public final class LastingEffects {
   }
 
   private static KeystoneException after(String what, ErrorCode code, KeystoneException failure) {
-    String reason =
-        failure
-            .getMessage()
-            .replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
-    return new KeystoneException(code, what + ": " + reason, failure);
+    return new KeystoneException(code, what + ": " + failure.reason(), failure);
   }
 }

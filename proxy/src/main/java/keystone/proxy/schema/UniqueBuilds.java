@@ -165,7 +165,7 @@ public final class UniqueBuilds {
           : new KeystoneException(
               ErrorCode.OUTCOME_UNKNOWN,
               "The constraint is still being built, and SHOW INDEXES tells how far it is. The wait ended: "
-                  + e.getMessage(),
+                  + e.reason(),
               e);
     } finally {
       if (hasTakenOver) {

@@ -137,7 +137,7 @@ final class ProxyBatches implements Batches {
         "Transactions committed: "
             + committed
             + ". They stay. The statement then failed: "
-            + failure.getMessage(),
+            + failure.reason(),
         failure);
   }
 }

@@ -131,7 +131,30 @@ final class EndedStatementTest {
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
         .withMessageContaining("committed: 1")
-        .withMessageContaining("timeout");
+        .withMessageContaining("timeout")
+        .withMessageNotContaining("rolled back");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBuildThatOutlastsItsTimeoutIsNotSaidToBeRolledBack(boolean hasKey) {
+    Map<String, String> metadata = hasKey ? Map.of("idempotencyKey", "once") : Map.of();
+    int builtLater = 0;
+    for (int steps = 0; steps < 60; steps += 4) {
+      cluster = load();
+      CompletableFuture<String> outcome = start(1, 1_000, metadata, BUILD);
+      cluster.simulation.runFor(STEP.multipliedBy(steps));
+      cluster.cluster.storage().forEach(Machine::pause);
+      String answer = cluster.await(outcome);
+      cluster.cluster.storage().forEach(Machine::resume);
+      cluster.runUntil(() -> isAtRest(cluster.catalog()));
+
+      if (!answer.isEmpty() && cluster.catalog().unique("u") != null) {
+        builtLater++;
+        assertThat(answer).contains("still being built", "timeout").doesNotContain("rolled back");
+      }
+    }
+    assertThat(builtLater).isPositive();
   }
 
   /** A pattern for how many of the statement's effects its answer says that there are. */
