@@ -42,6 +42,15 @@ public final class Demand {
     }
   }
 
+  /** What must be the same in each run on the same data, for later pages to fit together. */
+  public enum Paging {
+    NONE,
+    /** The values in each row, such as the order within a collected list. */
+    VALUES,
+    /** Those, and the order of the rows. */
+    ROWS
+  }
+
   /** The slots that an expression reads, and whether it holds a subquery. */
   public record Needs(BitSet slots, boolean subquery) {}
 
@@ -148,6 +157,10 @@ public final class Demand {
     pipeline.require(onOutput);
     live.or(onOutput.live);
     least.andNot(onOutput.live);
+    if (onOutput.paged && !onOutput.live.isEmpty()) {
+      // Its page may be taken from a list that it is given.
+      page(Paging.VALUES);
+    }
     if (onOutput.unrepeatable) {
       requireEachRow();
     }
@@ -196,10 +209,18 @@ public final class Demand {
     anyArrival = false;
   }
 
-  /** For SKIP and LIMIT, whose pages fit together only if each run gives them the same rows. */
-  public void takePage() {
-    paged = true;
-    setOrdered(true);
+  /** Asks for at least this. SKIP and LIMIT do, here or in a part that has a plan of its own. */
+  public void page(Paging needed) {
+    if (needed == Paging.ROWS) {
+      setOrdered(true);
+    } else if (needed == Paging.VALUES && !paged) {
+      tolerateAnyArrival();
+    }
+    paged |= needed != Paging.NONE;
+  }
+
+  public Paging paging() {
+    return isStable() ? Paging.ROWS : paged ? Paging.VALUES : Paging.NONE;
   }
 
   /** Whether some later step takes a page, so that no value may depend on how replies arrive. */

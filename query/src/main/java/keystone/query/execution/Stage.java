@@ -17,6 +17,9 @@ public interface Stage extends Replanned {
   /** The slots of its input that it reads. */
   BitSet needs();
 
+  /** What its pages need of that input. */
+  Demand.Paging paging();
+
   /** Runs in the current transaction, over all of these rows as one stream. */
   void run(Execution execution, List<Batch> input, Sink output);
 }

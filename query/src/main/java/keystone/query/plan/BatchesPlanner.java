@@ -4,11 +4,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Query;
 import keystone.model.catalog.LabelMarks;
+import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Stage;
 import keystone.query.expression.Constant;
@@ -52,15 +54,8 @@ final class BatchesPlanner {
     List<Evaluator> carried = variables.values().stream().map(Binding::value).toList();
     Constant size = builder.constant(batching.rows());
     Constant retrySeconds = builder.constant(batching.retrySeconds());
-    InTransactionsStep.Call each =
-        new InTransactionsStep.Call(
-            eachBatch(call, results, body, variables),
-            results.size(),
-            size,
-            retrySeconds,
-            batching.onError(),
-            batching.status() != null,
-            call instanceof Clause.CallProcedure);
+    Function<Demand.Paging, Stage> eachBatch = eachBatch(call, results, body, variables);
+    Stage batch = eachBatch.apply(Demand.Paging.NONE);
 
     List<String> columns = new Query.Single(rest).columns();
     int[] slots = columns.stream().mapToInt(_ -> builder.newSlot()).toArray();
@@ -73,13 +68,25 @@ final class BatchesPlanner {
           new PlannedStage(
               context,
               variables,
+              Demand.Paging.NONE,
               stage -> {
                 if (Mentions.of(call).writes) {
                   stage.pipeline.duties().noteWrite();
                 }
                 return new QueryPlanner(stage).plan(new Query.Single(rest));
               });
+      // The stages are first planned in their order, since that is the order of their new names.
+      batch = after.paging() == Demand.Paging.NONE ? batch : eachBatch.apply(after.paging());
     }
+    InTransactionsStep.Call each =
+        new InTransactionsStep.Call(
+            batch,
+            results.size(),
+            size,
+            retrySeconds,
+            batching.onError(),
+            batching.status() != null,
+            call instanceof Clause.CallProcedure);
     InTransactionsStep step = new InTransactionsStep(carried, each, after, slots);
     builder.add(step);
     builder.markOrdered();
@@ -95,7 +102,7 @@ final class BatchesPlanner {
   }
 
   /** Its input ends in the number of the row, and its output starts with that. */
-  private Stage eachBatch(
+  private Function<Demand.Paging, Stage> eachBatch(
       Clause call,
       List<String> results,
       Consumer<QueryPlanner> body,
@@ -103,17 +110,19 @@ final class BatchesPlanner {
     String row = context.hiddenName();
     Map<String, Binding> inputs = new LinkedHashMap<>(variables);
     inputs.put(row, unknown());
-    return new PlannedStage(
-        context,
-        inputs,
-        stage -> {
-          QueryPlanner planner = new QueryPlanner(stage);
-          planner.noteLabelChanges(call);
-          body.accept(planner);
-          return Stream.concat(Stream.of(row), results.stream())
-              .map(name -> (Binding) new Binding.Value(stage.scope.get(name).value()))
-              .toList();
-        });
+    return paging ->
+        new PlannedStage(
+            context,
+            inputs,
+            paging,
+            stage -> {
+              QueryPlanner planner = new QueryPlanner(stage);
+              planner.noteLabelChanges(call);
+              body.accept(planner);
+              return Stream.concat(Stream.of(row), results.stream())
+                  .map(name -> (Binding) new Binding.Value(stage.scope.get(name).value()))
+                  .toList();
+            });
   }
 
   /** A variable of which nothing is known. The stage gives it its slot. */

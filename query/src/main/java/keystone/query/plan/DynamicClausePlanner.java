@@ -26,6 +26,7 @@ import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
 import keystone.model.read.ReadSpec;
+import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.StreamingStep;
 import keystone.query.expression.Slot;
@@ -260,7 +261,7 @@ final class DynamicClausePlanner {
     List<Evaluator> values = inputs.values().stream().map(Binding::value).toList();
     inner.add(
         new DynamicClauseStep(
-            context, names, values, outputs.toIntArray(), variants, grouping, shown.pipeline()));
+            context, names, values, outputs.toIntArray(), variants, grouping, shown));
     return inner;
   }
 
@@ -297,13 +298,13 @@ final class DynamicClausePlanner {
     }
 
     @Override
-    public Plans of(List<List<String>> names, boolean inStableOrder) {
+    public Plans of(List<List<String>> names, Demand.Paging paging) {
       Consumer<Builder> clause = clause(names);
       return new Plans(
           editions,
           contexts,
           variant -> {
-            variant.context.isPaged = inStableOrder;
+            variant.context.paging = paging;
             return columns(variant, plan(variant, clause));
           });
     }

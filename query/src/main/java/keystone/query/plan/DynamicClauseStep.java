@@ -53,7 +53,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
    * columns are that number and then the step's outputs.
    */
   interface Variants {
-    Plans of(List<List<String>> names, boolean inStableOrder);
+    Plans of(List<List<String>> names, Demand.Paging paging);
   }
 
   private final List<Evaluator> sources;
@@ -61,11 +61,11 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
   private final int[] outputs;
   private final Variants variants;
   private final Grouping grouping;
-  private final Pipeline shown;
+  private final Plan shown;
   private final int cacheConstant;
   private final int mostCached;
   private final boolean makesNamesTogether;
-  private boolean inStableOrder;
+  private Demand.Paging paging = Demand.Paging.NONE;
 
   /** The plans of one run. */
   private record Cache(Map<List<List<String>>, Plans> plans) {}
@@ -77,7 +77,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
       int[] outputs,
       Variants variants,
       Grouping grouping,
-      Pipeline shown) {
+      Plan shown) {
     this.sources = sources;
     this.inputs = inputs;
     this.outputs = outputs;
@@ -91,7 +91,8 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
 
   @Override
   public void require(Demand demand) {
-    inStableOrder = demand.isStable();
+    paging = demand.paging();
+    demand.page(shown.paging());
     Arrays.stream(outputs).forEach(demand::define);
     demand.mayDropRows();
     demand.requireEachRow();
@@ -200,7 +201,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
     if (cached.size() == mostCached && !cached.containsKey(names)) {
       cached.clear();
     }
-    return cached.computeIfAbsent(names, _ -> variants.of(names, inStableOrder));
+    return cached.computeIfAbsent(names, _ -> variants.of(names, paging));
   }
 
   private boolean run(Execution execution, Plan plan, Batch rows, Sink next) {
@@ -237,7 +238,7 @@ final class DynamicClauseStep extends StreamingStep implements Replanned {
 
   @Override
   public Pipeline pipeline() {
-    return shown;
+    return shown.pipeline();
   }
 
   @Override

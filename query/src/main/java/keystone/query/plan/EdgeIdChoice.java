@@ -31,7 +31,7 @@ final class EdgeIdChoice {
         || Mentions.of(new Query.Single(List.copyOf(joined))).subquery) {
       return false;
     }
-    MatchPlanner trial = new MatchPlanner(builder.trial(), joined);
+    MatchPlanner trial = new MatchPlanner(builder.trial(), joined, RowOrder.Fixed.PLAIN_ROUTE);
     trial.plan();
     Expression ids = trial.starts.idsPassedOver();
     if (ids == null || !Mentions.of(ids).variables.stream().allMatch(builder.scope::has)) {
@@ -41,11 +41,12 @@ final class EdgeIdChoice {
         builder.project(new TellPlaces(builder.compile(ids)), "whether the ids tell places");
     Builder union = builder.nested(builder.scope.copy());
     Builder byId = part(union, choice, true);
-    MatchPlanner seeking = new MatchPlanner(byId, joined);
+    MatchPlanner seeking =
+        new MatchPlanner(byId, joined, new RowOrder.OfClause(joined.getFirst(), 1));
     seeking.starts.assumeIdsTellPlaces();
     seeking.plan();
     Builder otherwise = part(union, choice, false);
-    new MatchPlanner(otherwise, joined).planAs(joined.getFirst());
+    new MatchPlanner(otherwise, joined, RowOrder.of(joined.getFirst())).plan();
 
     Map<String, Integer> slots = new LinkedHashMap<>();
     for (String name : byId.scope.variables().keySet()) {

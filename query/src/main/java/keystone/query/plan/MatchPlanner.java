@@ -55,20 +55,21 @@ final class MatchPlanner {
     }
   }
 
-  MatchPlanner(Builder builder, List<PathPattern> patterns, @Nullable Expression where) {
-    this(builder, List.of(new Clause.Match(false, patterns, where)));
+  MatchPlanner(
+      Builder builder, List<PathPattern> patterns, @Nullable Expression where, RowOrder order) {
+    this(builder, List.of(new Clause.Match(false, patterns, where)), order);
   }
 
   /** Plans clauses that {@linkplain MatchPattern#canJoin can be joined} as one. */
-  MatchPlanner(Builder builder, List<Clause.Match> clauses) {
-    this(builder, new MatchPattern(builder, clauses, _ -> true));
+  MatchPlanner(Builder builder, List<Clause.Match> clauses, RowOrder order) {
+    this(builder, new MatchPattern(builder, clauses, _ -> true), order);
   }
 
-  MatchPlanner(Builder builder, MatchPattern pattern) {
+  MatchPlanner(Builder builder, MatchPattern pattern, RowOrder rowOrder) {
     this.builder = builder;
     this.pattern = pattern;
     this.predicates = new Predicates(builder, pattern);
-    this.order = new PageOrder(builder, pattern);
+    this.order = new PageOrder(builder, pattern, rowOrder);
     this.starts = new StartPlanner(builder, pattern, predicates, order);
     this.uniqueness = new Uniqueness(builder, pattern.predicates);
     this.hops = new HopPlanner(builder, predicates, uniqueness);
@@ -81,12 +82,6 @@ final class MatchPlanner {
   MatchPlanner withReachedEnds() {
     scansForEnds = false;
     return this;
-  }
-
-  /** Plans it as one of the statement's own clauses, whose order pages may show. */
-  void planAs(Clause.Match clause) {
-    order.standFor(clause);
-    plan();
   }
 
   void plan() {

@@ -66,7 +66,7 @@ final class MergePlanner {
     Builder match = builder.nested(builder.scope.copy());
     PathPattern unnamedPath =
         new PathPattern(null, pattern.selector(), pattern.nodes(), pattern.links());
-    new MatchPlanner(match, List.of(unnamedPath), null).plan();
+    new MatchPlanner(match, List.of(unnamedPath), null, RowOrder.of(merge)).plan();
     List<NewElement> create =
         new CreatePlanner(builder)
             .add(pattern, name -> match.slotOf(match.scope.get(name).value(), name));

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Unique;
 
@@ -36,16 +37,16 @@ record NamedNodes(Builder builder, PathPattern pattern, List<Expression> terms) 
     return equated;
   }
 
-  /** How well the node at a position is named. */
+  /** How well the node at a position is named. Without constraints, former keys count. */
   Selectivity selectivity(int position, boolean byConstraints) {
     PathPattern.Node node = pattern.nodes().get(position);
     String name = Patterns.nodeName(pattern, position);
     Set<String> equated = equated(position).keySet();
-    int label =
-        builder.context.labels.namedSoleLabel(
-            node.labels() == null ? List.of() : List.of(node.labels()));
+    List<LabelExpression> labels = node.labels() == null ? List.of() : List.of(node.labels());
+    int label = builder.context.labels.namedSoleLabel(labels);
     if (builder.scope.has(name)
         || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
+        || (!byConstraints && equated.stream().anyMatch(key -> builder.context.wasKey(labels, key)))
         || (byConstraints
             && builder.context.catalog.uniques().stream()
                 .anyMatch(unique ->

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.PathPattern;
 import keystone.model.VertexId;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
@@ -30,26 +30,30 @@ final class PageOrder {
   private final MatchPattern pattern;
   private final List<String> names;
   private final Route route;
-  private @Nullable Detour detour;
-  private boolean plain;
+  private final @Nullable Detour detour;
+  private final boolean plain;
   private int rankSlot;
 
-  PageOrder(Builder builder, MatchPattern pattern) {
+  PageOrder(Builder builder, MatchPattern pattern, RowOrder order) {
     this.builder = builder;
     this.pattern = pattern;
     this.names = pattern.names();
     this.route = new Route(builder.pipeline);
-  }
-
-  /** Says which of the statement's clauses it is. Other matches have no start to choose. */
-  void standFor(Clause.Match clause) {
     Routes routes = builder.context.routes;
-    routes.put(clause, route);
-    detour = routes.detourOf(clause);
-    plain = routes.plain || (detour != null && !detour.isSorted());
+    if (order instanceof RowOrder.OfClause clause) {
+      routes.put(clause, route);
+      detour = routes.detourOf(clause);
+      plain = routes.plain || (detour != null && !detour.isSorted());
+    } else {
+      detour = null;
+      plain = order == RowOrder.Fixed.PLAIN_ROUTE;
+    }
   }
 
-  /** Whether starts must be chosen as if there were no indexes and constraints. */
+  /**
+   * Whether starts must be chosen as if there were no indexes and constraints, and no key had been
+   * released.
+   */
   boolean isPlain() {
     return plain;
   }
@@ -121,9 +125,13 @@ final class PageOrder {
     }
     Link link = pattern.links.get(move.position() - pattern.nodes.size());
     Evaluator from = scope.get(link.from(move.kind() == Kind.HOP_BACK)).value();
+    // A self-loop counts as outgoing only if the link takes both directions.
+    boolean eitherWay =
+        ((PathPattern.Relationship) link.syntax()).arrow() == PathPattern.Arrow.EITHER;
     Evaluator incoming =
         Call.pure(
-            List.of(edge.start(), from), (v, _) -> requireNonNull(v[0]).equals(v[1]) ? 0L : 1L);
+            List.of(edge.start(), from),
+            (v, _) -> eitherWay && !requireNonNull(v[0]).equals(v[1]) ? 1L : 0L);
     return move.kind() == Kind.EDGES
         ? List.of(hashOf(edge.start()), edge.start(), new Slot(edge.id()), incoming)
         : List.of(incoming, new Slot(edge.type()), new Slot(edge.id()));

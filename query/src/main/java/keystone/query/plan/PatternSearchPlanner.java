@@ -61,7 +61,7 @@ final class PatternSearchPlanner {
     this.source = source;
     // Where it starts decides which of several equally short paths come first.
     Routes routes = builder.context.routes;
-    this.ignoresConstraints = routes.plain || routes.detourOf(source) != null;
+    this.ignoresConstraints = routes.plain || routes.detourOf(RowOrder.of(source)) != null;
     int preference = selectivity(last).compareTo(selectivity(0));
     boolean bothNamed = selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
     // A search from one end follows the arrows if it has the choice, as a MATCH does.
@@ -112,7 +112,7 @@ final class PatternSearchPlanner {
 
     givenEnds.forEach(
         end -> route.moves.add(new Route.Move(Route.Kind.UNSORTABLE, end, new BitSet())));
-    builder.context.routes.put(source, route);
+    builder.context.routes.put(RowOrder.of(source), route);
     addSteps();
     route.end();
   }
@@ -121,7 +121,8 @@ final class PatternSearchPlanner {
     new MatchPlanner(
             builder,
             givenEnds.stream().map(end -> alone(pattern.nodes().get(end))).toList(),
-            joined(termsOn(Set.of())))
+            joined(termsOn(Set.of())),
+            RowOrder.Fixed.PLAIN_ROUTE)
         .plan();
     String far = Patterns.nodeName(pattern, reversed ? 0 : last);
     Integer toSlot = builder.scope.has(far) ? builder.vertex(far).slot() : null;
@@ -176,7 +177,7 @@ final class PatternSearchPlanner {
         new PathPattern.Node(
             name, pattern.nodes().get(position).labels(), new Expression.MapLiteral(values));
     Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(inner, List.of(alone(node)), null).plan();
+    new MatchPlanner(inner, List.of(alone(node)), null, RowOrder.Fixed.ANY_ROUTE).plan();
     return new Targets(
         inner.pipeline,
         inner.vertex(name).slot(),
@@ -252,7 +253,12 @@ final class PatternSearchPlanner {
               Text.name(name)));
     }
     if (!givenEnds.contains(position)) {
-      new MatchPlanner(inner, List.of(alone(pattern.nodes().get(position))), joined(own)).plan();
+      new MatchPlanner(
+              inner,
+              List.of(alone(pattern.nodes().get(position))),
+              joined(own),
+              RowOrder.Fixed.ANY_ROUTE)
+          .plan();
     }
     return new Stride(inner.pipeline, slot, slot, List.of(), List.of(), new int[0]);
   }

@@ -23,6 +23,7 @@ import keystone.query.result.UnknownName;
  * @param ranks neighbouring rows come in no fixed order if these are equal, and none is null
  * @param parameters their names, in the order of the run's first constants
  * @param inputs for a stage, the slots of its input that it reads
+ * @param paging what its pages need of that input
  * @param asksCatalog whether it may learn from the catalog alone what a rival can change
  * @param matchedLabels the identifying labels that the labelled nodes of its patterns may bind
  * @param subqueries for EXPLAIN, the pipelines within each step's expressions
@@ -34,13 +35,16 @@ public record Plan(
     List<String> parameters,
     int constantCount,
     BitSet inputs,
+    Demand.Paging paging,
     boolean asksCatalog,
     BitSet matchedLabels,
     NewNames newNames,
     List<UnknownName> unknownNames,
     Map<Step, List<Pipeline>> subqueries) {
 
-  /** Like {@link #of}, but no index or constraint changes the order of its pages. */
+  /**
+   * Like {@link #of}, but no index, constraint or release of a key changes the order of its pages.
+   */
   static Plan withPageOrder(
       Supplier<PlanContext> contexts, Function<Builder, List<Binding>> clauses) {
     Function<Routes, Plan> along =
@@ -67,9 +71,7 @@ public record Plan(
 
     Demand demand =
         new Demand(columns.isEmpty() ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT);
-    if (context.isPaged) {
-      demand.takePage();
-    }
+    demand.page(context.paging);
     for (Binding column : columns) {
       column.value().require(demand);
       if (column instanceof Binding.Vertex vertex) {
@@ -90,6 +92,7 @@ public record Plan(
         context.parameters,
         context.constantCount(),
         inputs,
+        demand.paging(),
         context.asksCatalog(),
         context.matchedLabels,
         context.newNames,

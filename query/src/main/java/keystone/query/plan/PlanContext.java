@@ -22,6 +22,7 @@ import keystone.model.catalog.Editions;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
+import keystone.query.execution.Demand;
 import keystone.query.execution.NameLookup;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.PropertyName;
@@ -78,8 +79,8 @@ final class PlanContext {
    */
   boolean hasDynamicWrites;
 
-  /** Whether it is part of a statement that takes a page of its rows. */
-  boolean isPaged;
+  /** What the pages of the statement that it is part of need of its rows. */
+  Demand.Paging paging = Demand.Paging.NONE;
 
   /** Whether it has a SKIP or a LIMIT, whose rows come in a stable order. */
   boolean hasSlice;
@@ -242,6 +243,14 @@ final class PlanContext {
   boolean isKey(int label, String property) {
     Catalog.Key key = catalog.key(label);
     return key != null && catalog.properties().name(key.property()).equals(property);
+  }
+
+  /** Whether a label that a node must have has had this key. The order of pages outlives it. */
+  boolean wasKey(List<LabelExpression> tests, String property) {
+    return catalog.formerKeys().stream()
+        .filter(key -> catalog.properties().name(key.property()).equals(property))
+        .map(key -> catalog.labels().name(key.label()))
+        .anyMatch(label -> labels.required(tests).anyMatch(label::equals));
   }
 
   /** The names of some range indexes of a label or a type, by the property that each leads with. */

@@ -10,6 +10,7 @@ import keystone.model.KeystoneException;
 import keystone.query.batch.Batch;
 import keystone.query.execution.CarriedElements;
 import keystone.query.execution.Constants;
+import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
@@ -30,10 +31,14 @@ final class PlannedStage implements Stage {
    * Plans clauses, to find their mistakes and their new names before any batch has committed.
    *
    * @param variables those that the clauses can see, in the order of their slots
+   * @param paging what later stages need of its rows
    * @param clauses plans them, and returns their columns
    */
   PlannedStage(
-      PlanContext outer, Map<String, Binding> variables, Function<Builder, List<Binding>> clauses) {
+      PlanContext outer,
+      Map<String, Binding> variables,
+      Demand.Paging paging,
+      Function<Builder, List<Binding>> clauses) {
     Map<String, Binding> inputs = new LinkedHashMap<>(variables);
     inheritedConstants = outer.constantCount();
     plans =
@@ -42,6 +47,7 @@ final class PlannedStage implements Stage {
             outer.forStages(),
             builder -> {
               inputs.forEach((name, binding) -> bindInput(builder, name, binding));
+              builder.context.paging = paging;
               builder.markWritten();
               builder.markOrdered();
               return clauses.apply(builder);
@@ -66,6 +72,11 @@ final class PlannedStage implements Stage {
   @Override
   public BitSet needs() {
     return (BitSet) first.inputs().clone();
+  }
+
+  @Override
+  public Demand.Paging paging() {
+    return first.paging();
   }
 
   @Override

@@ -236,7 +236,7 @@ final class QueryPlanner {
     if (SelectorPlanner.suits(joined.getFirst())) {
       SelectorPlanner.plan(target, joined.getFirst());
     } else if (!EdgeIdChoice.tryPlan(target, joined)) {
-      new MatchPlanner(target, joined).planAs(joined.getFirst());
+      new MatchPlanner(target, joined, RowOrder.of(joined.getFirst())).plan();
     }
   }
 

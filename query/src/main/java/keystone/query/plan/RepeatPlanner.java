@@ -280,7 +280,7 @@ final class RepeatPlanner {
                 new PathPattern.Node(link.right(), null, null)),
             List.of(new PathPattern.Relationship(null, edge.types(), null, edge.arrow(), repeat)));
     Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(inner, List.of(anyPath), null).plan();
+    new MatchPlanner(inner, List.of(anyPath), null, RowOrder.Fixed.ANY_ROUTE).plan();
     inner.add(new DistinctStep(List.of(inner.vertex(far).value()), Text.name(far)));
     builder.add(new ApplyStep(inner.pipeline, false));
     builder.scope.bind(far, inner.vertex(far));

@@ -155,7 +155,7 @@ final class RestOfMatch implements Screen.Rest {
     patterns.forEach(earlier -> clauses.add(new Clause.Match(false, earlier, null)));
     clauses.add(new Clause.Match(false, last, where));
     Builder inner = builder.subquery(builder.scope.forSubquery());
-    new MatchPlanner(inner, clauses).plan();
+    new MatchPlanner(inner, clauses, RowOrder.Fixed.ANY_ROUTE).plan();
     Evaluator exists =
         new SubqueryValue(Expression.SubqueryKind.EXISTS, inner.pipeline, new Constant.Fixed(null));
     builder.add(new FilterStep(exists, "the rest"));

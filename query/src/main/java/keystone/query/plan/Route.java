@@ -19,7 +19,7 @@ final class Route {
     EDGES,
     HOP,
     HOP_BACK,
-    /** Paths, and vertices from a list, come in an order that no sort can restore. */
+    /** Paths, and the ends of a bound edge, come in an order that no sort can restore. */
     UNSORTABLE,
     UNSORTABLE_BACK
   }

@@ -1,27 +1,28 @@
 package keystone.query.plan;
 
-import java.util.IdentityHashMap;
-import keystone.cypher.ast.Clause;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes of a plan's MATCH clauses. Pages come in the order of the <em>plain</em> plan, whose
- * starts no index or constraint has moved, so creating or dropping one never reorders them.
+ * The routes of a plan's patterns. Pages come in the order of the <em>plain</em> plan, whose starts
+ * no index or constraint has moved, so creating or dropping one never reorders them. It goes by
+ * keys, and by those that have been released.
  */
 final class Routes {
   final boolean plain;
-  private final IdentityHashMap<Clause.Match, Route> routes = new IdentityHashMap<>();
-  private final IdentityHashMap<Clause.Match, Detour> detours = new IdentityHashMap<>();
+  private final Map<RowOrder.OfClause, Route> routes = new HashMap<>();
+  private final Map<RowOrder.OfClause, Detour> detours = new HashMap<>();
 
   Routes(boolean plain) {
     this.plain = plain;
   }
 
-  void put(Clause.Match clause, Route route) {
+  void put(RowOrder.OfClause clause, Route route) {
     routes.put(clause, route);
   }
 
-  @Nullable Detour detourOf(Clause.Match clause) {
+  @Nullable Detour detourOf(RowOrder.OfClause clause) {
     return detours.get(clause);
   }
 

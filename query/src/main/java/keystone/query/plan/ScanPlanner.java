@@ -161,7 +161,7 @@ final class ScanPlanner {
 
   /** Binds a link that it {@link #canBind} to the edges with these ids. Their test stays. */
   void seek(Link link, Expression ids, ScalarFunction kind, Uniqueness uniqueness) {
-    order.move(Route.Kind.UNSORTABLE, link.name());
+    order.move(Route.Kind.EDGES, link.name());
     Evaluator compiled = builder.compile(ids);
     int[] types = context.typesToRead(((PathPattern.Relationship) link.syntax()).types());
     int start = builder.newSlot();
@@ -256,7 +256,7 @@ final class ScanPlanner {
             List.of(new PathPattern.Node(node, name, null)),
             List.of());
     Expression where = terms.isEmpty() ? null : Expressions.join(BinaryOperator.AND, terms);
-    new MatchPlanner(part, List.of(pattern), where).plan();
+    new MatchPlanner(part, List.of(pattern), where, RowOrder.Fixed.ANY_ROUTE).plan();
     part.projectInto(slot, part.scope.get(node).value(), node);
     return part.pipeline;
   }

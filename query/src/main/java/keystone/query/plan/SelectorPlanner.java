@@ -67,7 +67,7 @@ final class SelectorPlanner {
       }
     }
     if (pattern.links().size() == 1 && builder.context.uses(Optimisation.MEETING_SEARCHES)) {
-      new MatchPlanner(builder, List.of(pattern), where).planAs(match);
+      new MatchPlanner(builder, List.of(pattern), where, RowOrder.of(match)).plan();
     } else {
       keepShortest(builder, match, pattern, where, List.of(start, end));
     }
@@ -98,7 +98,9 @@ final class SelectorPlanner {
       }
     }
     Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).planAs(source);
+    new MatchPlanner(
+            inner, new MatchPattern(inner, List.of(match), searched::get), RowOrder.of(source))
+        .plan();
 
     int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
     inner.add(new SortStep(List.of(new SortStep.Key(length, false)), true, "length"));

@@ -57,9 +57,10 @@ final class ShortestFirstPlanner {
     new MatchPlanner(
             builder,
             List.of(new PathPattern(path, selector, pattern.nodes(), pattern.links())),
-            match.where())
+            match.where(),
+            RowOrder.of(match))
         .withReachedEnds()
-        .planAs(match);
+        .plan();
     return true;
   }
 

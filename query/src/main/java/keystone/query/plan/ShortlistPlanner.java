@@ -96,7 +96,7 @@ final class ShortlistPlanner {
               null));
     }
     Builder inner = builder.trial();
-    new MatchPlanner(inner, clauses).plan();
+    new MatchPlanner(inner, clauses, RowOrder.Fixed.ANY_ROUTE).plan();
     inner.add(new DistinctStep(List.of(inner.vertex(node).value()), Text.name(node)));
     return new Shortlist(inner.pipeline, inner.vertex(node).slot());
   }

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
-import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
 import keystone.model.read.Comparison;
@@ -18,6 +17,7 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.expression.Call;
+import keystone.query.expression.InPageOrder;
 import keystone.query.expression.NamedVertices;
 import keystone.query.expression.VertexByKey;
 import keystone.query.expression.VerticesById;
@@ -70,13 +70,18 @@ final class StartPlanner {
   boolean seekAll() {
     Map<String, Predicates.Test> found = new LinkedHashMap<>();
     unbound().forEach(node -> found.computeIfAbsent(node, _ -> keyTest(node, Comparison.EQUAL)));
+    List<String> byFormerKey =
+        unbound().stream()
+            .filter(node -> !found.containsKey(node) && testsFormerKey(node, Comparison.EQUAL))
+            .toList();
     found.forEach((node, test) -> {
       int label = predicates.labelOf(node);
       Evaluator id = new VertexByKey(label, predicates.take(test).operand());
       bind(node, builder.project(id, node + " by key"), label);
     });
     found.keySet().forEach(this::checkExists);
-    return !found.isEmpty();
+    byFormerKey.forEach(this::start);
+    return !found.isEmpty() || !byFormerKey.isEmpty();
   }
 
   /**
@@ -105,55 +110,48 @@ final class StartPlanner {
       scans.scan(link, uniqueness);
       return true;
     }
+    start(node);
+    return true;
+  }
+
+  /** For pages, each way gives the vertices in the order of a scan, but for a bound edge's ends. */
+  private void start(String node) {
     Expression candidates = pattern.candidates.get(node);
     Predicates.Test keys = keyTest(node, Comparison.IN);
     Expression elementIds = idTest(node, ScalarFunction.ELEMENT_ID);
     Expression numbers = idTest(node, ScalarFunction.ID);
-    // A seek has the order of a scan of one label.
-    boolean maySeek =
-        !order.isPlain() || (numbers == null && predicates.labelOf(node) != ReadSpec.ANY_LABEL);
-    UniqueSeek seek = maySeek ? UniqueSeek.find(node, context, predicates) : null;
-    if (candidates != null
-        || keys != null
-        || elementIds != null
-        || (seek == null && numbers != null)) {
-      order.move(Route.Kind.UNSORTABLE, node);
+    UniqueSeek seek = UniqueSeek.find(node, context, predicates);
+    int label = predicates.labelOf(node);
+    if (candidates == null
+        && keys == null
+        && elementIds == null
+        && seek == null
+        && numbers == null) {
+      scans.scan(node);
+      return;
     }
+
+    order.move(candidates == null ? Route.Kind.VERTICES : Route.Kind.UNSORTABLE, node);
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
-      int label = predicates.labelOf(node);
-      // The parts of a scan of several labels are merged by hash.
-      boolean isPart =
-          predicates.labelsWrittenOn(node).contains(new LabelExpression.IdentifiedBy(label));
-      Evaluator ids =
-          Call.pure(
-              List.of(predicates.take(keys).operand()),
-              (v, execution) -> {
-                List<VertexId> listed = idsOf(label, v[0], execution);
-                return isPart ? listed.stream().sorted(execution.scanOrder()).toList() : listed;
-              });
-      bind(node, builder.unwind(ids, node), label);
-      checkExists(node);
+      List<Evaluator> list = List.of(predicates.take(keys).operand());
+      bindListed(node, Call.pure(list, (v, execution) -> idsOf(label, v[0], execution)), label);
     } else if (elementIds != null) {
       // The predicate stays, and rejects an id that is only spelt like this vertex's.
-      Evaluator ids =
-          Call.pure(
-              List.of(builder.compile(elementIds)), (v, execution) -> verticesOf(v[0], execution));
-      bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
-      checkExists(node);
+      List<Evaluator> list = List.of(builder.compile(elementIds));
+      bindListed(
+          node, Call.pure(list, (v, execution) -> verticesOf(v[0], execution)), ReadSpec.ANY_LABEL);
     } else if (seek != null) {
-
-      order.move(Route.Kind.VERTICES, node);
-      bind(node, seek.plan(builder, predicates), predicates.labelOf(node));
+      bind(node, seek.plan(builder, predicates), label);
     } else if (numbers != null) {
-      Evaluator ids = new VerticesById(predicates.labelOf(node), builder.compile(numbers));
-      bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
-      checkExists(node);
-    } else {
-      scans.scan(node);
+      bindListed(node, new VerticesById(label, builder.compile(numbers)), ReadSpec.ANY_LABEL);
     }
-    return true;
+  }
+
+  private void bindListed(String node, Evaluator vertices, int label) {
+    bind(node, builder.unwind(new InPageOrder(vertices), node), label);
+    checkExists(node);
   }
 
   /**
@@ -202,6 +200,7 @@ final class StartPlanner {
   private boolean isLookedUp(String node) {
     return pattern.candidates.containsKey(node)
         || keyTest(node, Comparison.IN) != null
+        || testsFormerKey(node, Comparison.IN)
         || idTest(node, ScalarFunction.ELEMENT_ID) != null
         || idTest(node, ScalarFunction.ID) != null;
   }
@@ -231,6 +230,16 @@ final class StartPlanner {
       }
     }
     return null;
+  }
+
+  /** The plain route stays as it was before the key's release. */
+  private boolean testsFormerKey(String node, Comparison comparison) {
+    return order.isPlain()
+        && context.uses(Optimisation.KEY_LOOKUPS)
+        && predicates.testsOn(node).stream()
+            .anyMatch(test ->
+                test.comparison() == comparison
+                    && context.wasKey(predicates.labelsWrittenOn(node), test.key()));
   }
 
   private static List<VertexId> idsOf(int label, @Nullable Object keys, Execution execution) {

@@ -181,7 +181,7 @@ final class StridePlanner {
       all.addAll(totals.get(i).bounds(before.get(i)));
     }
     Expression where = all.isEmpty() ? null : Expressions.join(BinaryOperator.AND, all);
-    new MatchPlanner(inner, List.of(body), where).plan();
+    new MatchPlanner(inner, List.of(body), where, RowOrder.Fixed.PLAIN_ROUTE).plan();
 
     List<EdgeSlots> edges =
         Patterns.edgeNames(body).stream()

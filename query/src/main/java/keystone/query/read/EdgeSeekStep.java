@@ -2,6 +2,7 @@ package keystone.query.read;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.cypher.function.Growth;
 import keystone.cypher.function.Operators;
 import keystone.model.column.Column;
@@ -24,9 +26,9 @@ import keystone.query.execution.StreamingStep;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs each row with the edges that its id or its list of ids names, in that order. It binds both
- * of their ends. The statement's own test must follow, to reject an id that is only spelt like an
- * edge's.
+ * Pairs each row with the edges that its id or its list of ids names, in that order, or for pages
+ * in that of a scan. It binds both of their ends. The statement's own test must follow, to reject
+ * an id that is only spelt like an edge's.
  */
 public final class EdgeSeekStep extends StreamingStep {
   private final String name;
@@ -35,6 +37,7 @@ public final class EdgeSeekStep extends StreamingStep {
   private final boolean areElementIds;
   private int[] outputs = {};
   private boolean wholeRows;
+  private boolean stable;
 
   /** Takes an outgoing edge. The name is only for EXPLAIN. */
   public EdgeSeekStep(String name, EdgeSlots edge, Evaluator ids, boolean areElementIds) {
@@ -52,6 +55,7 @@ public final class EdgeSeekStep extends StreamingStep {
             .filter(demand::define)
             .toArray();
     wholeRows = IntArrayList.wrap(outputs).contains(edge.row());
+    stable = demand.isStable();
     demand.mayDropRows();
     ids.require(demand);
   }
@@ -66,16 +70,20 @@ public final class EdgeSeekStep extends StreamingStep {
     named.forEach(ofRow -> ofRow.forEach(lookup::add));
     Map<Long, EdgeLookup.Found> edges = lookup.read();
 
+    Comparator<EdgeLookup.Found> asScanned =
+        Comparator.comparing(EdgeLookup.Found::start, execution.scanOrder())
+            .thenComparingLong(EdgeLookup.Found::number);
     IntArrayList rows = new IntArrayList();
     List<EdgeLookup.Found> found = new ArrayList<>();
     for (int row = 0; row < batch.size(); row++) {
-      for (long number :
-          named.get(row).stream().mapToLong(EdgeIds.Named::number).distinct().toArray()) {
-        EdgeLookup.Found one = edges.get(number);
-        if (one != null) {
-          rows.add(row);
-          found.add(one);
-        }
+      Stream<EdgeLookup.Found> ofRow =
+          named.get(row).stream()
+              .map(EdgeIds.Named::number)
+              .distinct()
+              .flatMap(number -> Stream.ofNullable(edges.get(number)));
+      for (EdgeLookup.Found one : (stable ? ofRow.sorted(asScanned) : ofRow).toList()) {
+        rows.add(row);
+        found.add(one);
         if (rows.size() == Batch.ROWS && !emit(execution, batch, rows, found, next)) {
           return false;
         }

@@ -39,6 +39,7 @@ public final class Correlation {
     exported = demand.defineAll(inner.ownSlots());
     Demand onOutput = new Demand(demand.duplicates());
     onOutput.setOrdered(demand.isOrdered());
+    onOutput.page(demand.paging());
     onOutput.useAll(exported);
     Demand.FirstRows first = demand.firstRows();
     if (first != null && first.orderSlot() == Demand.FirstRows.ANY_ORDER) {

@@ -39,7 +39,7 @@ public final class SliceStep implements Step {
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
-    demand.takePage();
+    demand.page(Demand.Paging.ROWS);
     if (skip instanceof Constant first && limit instanceof Constant count) {
       demand.keepOnly(
           new Demand.FirstRows(

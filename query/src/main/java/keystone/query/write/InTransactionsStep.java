@@ -94,6 +94,7 @@ public final class InTransactionsStep implements Step {
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
     demand.setOrdered(true);
+    demand.page(call.stage.paging());
     Arrays.stream(outputs).forEach(demand::define);
     Arrays.stream(held).forEach(slot -> variables.get(slot).require(demand));
   }

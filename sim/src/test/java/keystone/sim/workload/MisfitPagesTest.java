@@ -1,24 +1,20 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.IntFunction;
 import keystone.node.replica.NodeSettings;
 import keystone.sim.cluster.Machine;
 import keystone.simkit.SimNetwork.Uplink;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** While the data stays the same, the pages of a statement give each of its rows once. */
-@Tag("known-issue")
 final class MisfitPagesTest {
   private static final int ROWS = 100;
   private static final int PAGE = 20;
@@ -45,16 +41,14 @@ final class MisfitPagesTest {
         RETURN reduce(text = toString(head(ids)), id IN tail(ids) | text + '][' + id)
         """;
 
-    assumeFit(
-        page -> {
-          // Another node answers last each time.
-          List<Machine> nodes = cluster.cluster.storage();
-          cluster.delayMessages(Duration.ZERO);
-          Uplink slow = new Uplink(Duration.ofMillis(2).toNanos(), 0);
-          cluster.simulation.network().setUplink(nodes.get(page % nodes.size()).name(), slow);
-          return text;
-        },
-        "a subquery's page does not order what feeds it");
+    assertFit(page -> {
+      // Another node answers last each time.
+      List<Machine> nodes = cluster.cluster.storage();
+      cluster.delayMessages(Duration.ZERO);
+      Uplink slow = new Uplink(Duration.ofMillis(2).toNanos(), 0);
+      cluster.simulation.network().setUplink(nodes.get(page % nodes.size()).name(), slow);
+      return text;
+    });
   }
 
   /** Spring Data collects the ids again for each page, and keeps them in a hash set. */
@@ -63,12 +57,10 @@ final class MisfitPagesTest {
     String all = cluster.run(0, "MATCH (a:Account) RETURN \"'\" + elementId(a) + \"'\"");
     List<String> ids = new ArrayList<>(cells(all));
 
-    assumeFit(
-        page -> {
-          Collections.shuffle(ids, new Random(page));
-          return "MATCH (a:Account) WHERE elementId(a) IN " + ids + " RETURN a.id #";
-        },
-        "a seek by ids has the order of its list");
+    assertFit(page -> {
+      Collections.shuffle(ids, new Random(page));
+      return "MATCH (a:Account) WHERE elementId(a) IN " + ids + " RETURN a.id #";
+    });
   }
 
   @Test
@@ -80,54 +72,64 @@ final class MisfitPagesTest {
         RETURN p.ref #
         """;
 
-    assumeFit(_ -> text, "a page does not order the stages before it");
+    assertFit(_ -> text);
   }
 
   @Test
   void acrossTheReleaseOfAKey() {
-    assumeFitAcross(
+    assertFitAcross(
         "CALL keystone.releaseKey('ids')",
-        "MATCH (a:Account)-[p:PAID]->() WHERE a.id IN range(1, " + ROWS + ") RETURN p.ref #",
-        "a release changes the order of lookups");
+        "MATCH (a:Account)-[p:PAID]->() WHERE a.id IN range(1, " + ROWS + ") RETURN p.ref #");
   }
 
   @Test
   void acrossANewIndexBesideAnEdgesId() {
     String id = cells(cluster.run(0, "CREATE (:Case)-[r:USES]->() RETURN elementId(r)")).getFirst();
 
-    assumeFitAcross(
+    assertFitAcross(
         INDEX,
         """
         MATCH (:Case)-[r:USES]->() WHERE elementId(r) = '%s'
         MATCH (a:Account)-[p:PAID]->(s:Shop) WHERE a.bank IN [0, 1] AND s.town = 1 RETURN p.ref #
         """
-            .formatted(id),
-        "an index changes the order beside a seek of an edge");
+            .formatted(id));
   }
 
   @Test
   void acrossANewIndexUnderAMerge() {
-    assumeFitAcross(
-        INDEX,
-        "MERGE (:Account {bank: 1})-[p:PAID]->(:Shop {town: 1}) RETURN p.ref #",
-        "an index changes the order of a merge");
+    assertFitAcross(INDEX, "MERGE (:Account {bank: 1})-[p:PAID]->(:Shop {town: 1}) RETURN p.ref #");
   }
 
-  private void assumeFitAcross(String change, String text, String issue) {
+  @Test
+  void acrossANewIndexBehindSelfLoops() {
+    cluster.run(0, "MATCH (:Account)-[p:PAID]->() DELETE p");
+    cluster.run(
+        0,
+        """
+        CREATE (hub:Hub {bank: 1}) WITH hub UNWIND range(1, %d) AS i
+        CREATE (other:Shop) WITH i, hub, CASE i %% 2 WHEN 0 THEN hub ELSE other END AS payer
+        CREATE (payer)-[:PAID {ref: i}]->(hub)
+        """
+            .formatted(ROWS));
+
+    assertFitAcross(
+        "CREATE INDEX FOR ()-[p:PAID]-() ON (p.ref)",
+        "MATCH (:Hub {bank: 1})<-[p:PAID]-() WHERE p.ref > 0 RETURN p.ref ORDER BY p.none #");
+  }
+
+  private void assertFitAcross(String change, String text) {
     assertThat(pages(_ -> text)).doesNotHaveDuplicates();
-    assumeFit(
-        page -> {
-          if (page == 2) {
-            cluster.run(0, change);
-            cluster.run(0, "CALL db.awaitIndexes()");
-          }
-          return text;
-        },
-        issue);
+    assertFit(page -> {
+      if (page == 2) {
+        cluster.run(0, change);
+        cluster.run(0, "CALL db.awaitIndexes()");
+      }
+      return text;
+    });
   }
 
-  private void assumeFit(IntFunction<String> textOfPage, String issue) {
-    assumeTrue(Set.copyOf(pages(textOfPage)).size() == ROWS, "Known issue: " + issue);
+  private void assertFit(IntFunction<String> textOfPage) {
+    assertThat(pages(textOfPage)).doesNotHaveDuplicates();
   }
 
   /** Each text has # where its SKIP and LIMIT go. */
