@@ -35,8 +35,6 @@ final class RandomPagesTest {
           List.of("CREATE INDEX FOR ()-[r:R]-() ON (r.t)"),
           List.of("CREATE CONSTRAINT FOR (b:B) REQUIRE b.u IS UNIQUE"));
 
-  private CalmCluster cluster;
-
   static LongStream seeds() {
     long first = Long.getLong("pages.firstSeed", 1);
     return LongStream.range(first, first + Integer.getInteger("pages.seeds", 2));
@@ -46,14 +44,14 @@ final class RandomPagesTest {
   @MethodSource("seeds")
   void noChangeButOfDataChangesAPage(long seed) {
     Random random = new Random(seed);
-    cluster = new CalmCluster(seed, 6, NodeSettings.withMemory(64 << 20));
+    CalmCluster cluster = new CalmCluster(seed, 6, NodeSettings.withMemory(64 << 20));
     RandomPages.GRAPH.forEach(statement -> cluster.run(0, statement));
     Map<String, List<Object>> lists = new HashMap<>();
-    RandomPages.LISTS.forEach((name, query) -> lists.put(name, column(query)));
+    RandomPages.LISTS.forEach((name, query) -> lists.put(name, column(cluster, query)));
     RandomPages generator = new RandomPages(random);
     List<String> statements = Stream.generate(generator::next).limit(STATEMENTS).toList();
     List<String> pages =
-        new ArrayList<>(statements.stream().map(text -> run(text, lists)).toList());
+        new ArrayList<>(statements.stream().map(text -> run(cluster, text, lists)).toList());
     assertThat(pages.stream().filter(page -> page.length() > 20))
         .hasSizeGreaterThan(STATEMENTS / 3);
 
@@ -61,10 +59,10 @@ final class RandomPagesTest {
     for (String change : inRandomOrder(random)) {
       cluster.run(0, change);
       cluster.run(0, "CALL db.awaitIndexes()");
-      slowOneNode(random);
+      slowOneNode(cluster, random);
       lists.values().forEach(list -> Collections.shuffle(list, random));
       for (int i = 0; i < STATEMENTS; i++) {
-        String page = run(statements.get(i), lists);
+        String page = run(cluster, statements.get(i), lists);
         if (!pages.set(i, page).equals(page)) {
           misfits.add("%nAfter %s: %s".formatted(change, statements.get(i)));
         }
@@ -85,18 +83,18 @@ final class RandomPagesTest {
     return all;
   }
 
-  private void slowOneNode(Random random) {
+  private static void slowOneNode(CalmCluster cluster, Random random) {
     List<Machine> nodes = cluster.cluster.storage();
     cluster.delayMessages(Duration.ZERO);
     Uplink slow = new Uplink(Duration.ofMillis(1).toNanos(), 0);
     cluster.simulation.network().setUplink(nodes.get(random.nextInt(nodes.size())).name(), slow);
   }
 
-  private String run(String text, Map<String, ?> parameters) {
+  private static String run(CalmCluster cluster, String text, Map<String, ?> parameters) {
     return cluster.await(cluster.start(0, each -> CalmCluster.autoCommit(each, text, parameters)));
   }
 
-  private List<Object> column(String query) {
+  private static List<Object> column(CalmCluster cluster, String query) {
     List<Object> values = new ArrayList<>();
     cluster.await(
         cluster.start(
