@@ -34,10 +34,14 @@ public final class PageQueues implements AutoCloseable {
     this.diskThreads = diskThreads;
   }
 
-  /** Gives each loop a queue for as long as it runs, if the system can batch reads. */
+  /**
+   * Gives each loop a queue for as long as it runs, if the system can batch reads. The first one
+   * usually serves every read, and is paced, so it uses a slot only once a millisecond.
+   */
   public void attach(List<NettyLoop> loops) {
-    int slots = Math.max(LEAST_SLOTS, SLOTS_IN_ALL / loops.size());
+    int share = Math.max(LEAST_SLOTS, SLOTS_IN_ALL / loops.size());
     for (NettyLoop loop : Epoll.isAvailable() ? loops : List.<NettyLoop>of()) {
+      int slots = loop.equals(loops.getFirst()) ? SLOTS_IN_ALL : share;
       DirectReads device = DirectReads.open(slots, PageQueue.MAX_PAGES * RegionFile.PAGE_BYTES);
       if (device != null) {
         PageQueue queue = new PageQueue(loop, device, slots, this::descriptorOf);
