@@ -13,7 +13,9 @@ import static keystone.store.testing.Reads.count;
 import static keystone.store.testing.Reads.expand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import keystone.blob.cache.DiskCache;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.read.Comparison;
@@ -85,6 +87,24 @@ final class RecentWindowTierTest {
     long coldReads = test.store.status().coldReads();
     assertThat(count(test.read(expand(IDS, Limit.NONE, recent), vertices(0, 100)))).isEqualTo(200);
     assertThat(test.store.status().coldReads()).isEqualTo(coldReads);
+  }
+
+  @Test
+  void aStandbyThatTakesOverLoadsItsWindowBeforeAnyRoundOrRead() {
+    List<Consumer<Store>> takeOvers =
+        List.of(store -> store.setLeadsAsStandby(0, true), store -> store.setStandby(0, false));
+    for (Consumer<Store> takeOver : takeOvers) {
+      TestStore test = withWindow(1_500_000);
+      long windowBytes = test.store.status().residentBytes();
+      test.store.setStandby(0, true);
+      maintain(test);
+      assertThat(test.store.status().residentBytes()).isZero();
+
+      takeOver.accept(test.store);
+      test.simulation.runFor(Duration.ofMillis(100));
+
+      assertThat(test.store.status().residentBytes()).isPositive().isEqualTo(windowBytes);
+    }
   }
 
   @Test

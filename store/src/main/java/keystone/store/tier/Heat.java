@@ -23,6 +23,9 @@ public final class Heat {
   /** Whether it was a standby when the last round ended. */
   private boolean wasStandby;
 
+  /** Runs when the reads of a standby's partition begin to come here. */
+  volatile Runnable onTakingOver = () -> {};
+
   /** Counts a sampled read. Any thread. */
   public void sample() {
     samples++;
@@ -35,7 +38,7 @@ public final class Heat {
 
   /** Says that proxies send the partition's reads to another replica, for as long as that works. */
   public void setStandby(boolean isStandby) {
-    standby = isStandby;
+    setPart(isStandby, leadsAsStandby);
   }
 
   /** Says that this is the replica that they turn to first when it does not. */
@@ -45,7 +48,16 @@ public final class Heat {
 
   /** Says that this standby leads for the time being, so that all reads come here. */
   public void setLeadsAsStandby(boolean leads) {
+    setPart(standby, leads);
+  }
+
+  private void setPart(boolean isStandby, boolean leads) {
+    boolean wasUnread = standby && !leadsAsStandby;
+    standby = isStandby;
     leadsAsStandby = leads;
+    if (wasUnread && (leads || !isStandby)) {
+      onTakingOver.run();
+    }
   }
 
   boolean leadsAsStandby() {

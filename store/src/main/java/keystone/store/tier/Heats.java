@@ -18,9 +18,18 @@ public final class Heats {
   // After a restart with too little memory, placements have to say which partitions to load.
   private boolean restored;
 
+  private Runnable onTakingOver = () -> {};
+
   /** For a partition that has data here. */
   public synchronized Heat of(int partition) {
-    return used.computeIfAbsent(partition, this::toMark);
+    Heat heat = used.computeIfAbsent(partition, this::toMark);
+    heat.onTakingOver = onTakingOver;
+    return heat;
+  }
+
+  /** Takes each {@link Heat#onTakingOver} of a partition that gets data here from now on. */
+  synchronized void setOnTakingOver(Runnable listener) {
+    onTakingOver = listener;
   }
 
   /** For saying what this node's part in a partition is. That alone costs the rounds nothing. */

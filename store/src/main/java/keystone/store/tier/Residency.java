@@ -154,6 +154,13 @@ final class Residency {
     cache.prefer(number -> number > newest || cold.contains(number));
   }
 
+  /** Plans between two rounds, so nothing ages. On the worker. */
+  void replan() {
+    long residentBefore = residentBytes();
+    List<StoredObject> live = objects.all();
+    apply(live, residentBefore, new ResidencyPlan(live, budget.bytes(), listHeat.omission()));
+  }
+
   private void apply(List<StoredObject> live, long residentBefore, ResidencyPlan plan) {
     // With nothing installed yet, what a restart was told still stands.
     holdsEverything = live.isEmpty() ? holdsEverything : plan.wholeCount() == live.size();

@@ -156,8 +156,11 @@ final class ResidencyPlan {
     if (!heat.isStandby()) {
       return heat.level() < unread ? Use.ARRIVING : Use.SERVED;
     }
+    if (heat.leadsAsStandby()) {
+      return Use.ARRIVING;
+    }
     if (heat.level() > Math.max(1, unread)) {
-      return heat.leadsAsStandby() ? Use.ARRIVING : Use.STANDING_IN;
+      return Use.STANDING_IN;
     }
     return heat.isSuccessor() ? Use.SUCCESSOR : Use.STANDBY;
   }
