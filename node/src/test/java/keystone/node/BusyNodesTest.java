@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import keystone.node.SimCluster.Machine;
 import keystone.node.replica.NodeSettings;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,15 +23,37 @@ final class BusyNodesTest {
     cluster.runFor(5_000);
     Machine stalled = cluster.primaryOf(0);
 
-    stalled.process.pause();
-    cluster.runFor(stallMillis);
-    stalled.process.resume();
-    cluster.runFor(50);
+    stall(stalled, stallMillis);
+    cluster.runFor(30);
 
-    assertThat(requireNonNull(cluster.image().nodeNamed(stalled.name)).isBenched())
-        .isEqualTo(benched);
+    assertThat(isBenched(stalled)).isEqualTo(benched);
     ledger.stopWriting();
     ledger.checkAll();
+  }
+
+  @Test
+  void oneThatKeepsStallingStaysBenched() {
+    ledger.keepWriting(8);
+    work(50);
+    cluster.runFor(5_000);
+    Machine stalling = cluster.primaryOf(0);
+    stall(stalling, 150);
+
+    for (int stalls = 0; stalls < 40; stalls++) {
+      assertThat(isBenched(stalling)).as("after %d more stalls", stalls).isTrue();
+      stall(stalling, 60);
+    }
+  }
+
+  private void stall(Machine machine, int millis) {
+    machine.process.pause();
+    cluster.runFor(millis);
+    machine.process.resume();
+    cluster.runFor(20);
+  }
+
+  private boolean isBenched(Machine machine) {
+    return requireNonNull(cluster.image().nodeNamed(machine.name)).isBenched();
   }
 
   private void work(int percent) {

@@ -74,11 +74,11 @@ final class Complaints {
     if (node.agent().incarnation() == 0) {
       return;
     }
-    if (isToBlame(disk)) {
+    if (isToBlame(node.agent().node(), disk)) {
       complain(node.agent().node(), disk, Slowness.DISK);
     }
     for (int id = 0; id < node.peers().all().size(); id++) {
-      if (isToBlame(node.peers().ofNode(id).health())) {
+      if (isToBlame(id, node.peers().ofNode(id).health())) {
         complain(id, node.peers().ofNode(id).health(), Slowness.LATE);
         node.peers().ofNode(id).probeNow();
         node.requestRound();
@@ -86,10 +86,13 @@ final class Complaints {
     }
   }
 
-  private boolean isToBlame(PeerHealth peer) {
+  /** Keeping a node benched costs nothing, and one that is not complained of returns (P10i). */
+  private boolean isToBlame(int id, PeerHealth peer) {
     long nowNanos = loop.nowNanos();
     return peer.isOverdue()
-        && (peer.lateNanos(nowNanos) >= shortage.patienceNanos(load.patienceNanos())
+        && (peer.lateNanos(nowNanos)
+                >= shortage.patienceNanos(
+                    node.image().node(id).isBenched() ? 0 : load.patienceNanos())
             || peer.arrearsNanos(nowNanos) >= shortage.inexcusableArrearsNanos());
   }
 
