@@ -78,8 +78,18 @@ final class ConnectionPool implements AutoCloseable {
     }
   }
 
+  /** A request waits for a server of the routing table, unless none of them owes an answer. */
   boolean hasIdle() {
-    return idle.size() > 0;
+    boolean owed = false;
+    for (int server = 0; server < owedByServer.length; server++) {
+      if (!routes.avoids(server)) {
+        if (idle.has(server)) {
+          return true;
+        }
+        owed |= owedByServer[server] > 0;
+      }
+    }
+    return !owed && idle.size() > 0;
   }
 
   /** The connection that was used last is the likeliest to be warm at the server. */
@@ -99,7 +109,10 @@ final class ConnectionPool implements AutoCloseable {
     if (open.size() < size && System.nanoTime() - lastDialNanos > REDIAL_NANOS) {
       dial();
     }
-    if (endpoint.leastBusy() && owedByServer.length > 1 && hasIdle() && routes.takeTurnToAsk()) {
+    if (endpoint.leastBusy()
+        && owedByServer.length > 1
+        && idle.size() > 0
+        && routes.takeTurnToAsk()) {
       askForRoutes(idle.take(true, loadOfServer));
     }
     return (timeoutMillis > 0

@@ -22,6 +22,10 @@ final class IdleConnections {
     return size;
   }
 
+  boolean has(int server) {
+    return !byServer.get(server).isEmpty();
+  }
+
   void add(Connection connection) {
     byServer.get(connection.server).addLast(connection);
     size++;

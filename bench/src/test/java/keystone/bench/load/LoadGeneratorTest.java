@@ -97,6 +97,11 @@ class LoadGeneratorTest {
           lastToSlow = slow.statements.get() > before ? request : lastToSlow;
         }
         assertThat(sound.statements.get()).isGreaterThan(slow.statements.get());
+
+        for (int request = 0; request < 4 && pool.hasIdle(); request++) {
+          pool.send(request, 0, new long[Operation.MAX_PARAMETERS]);
+          assertThat(request).as("requests beyond the sound proxy's connections").isLessThan(2);
+        }
       }
     }
   }
