@@ -452,7 +452,7 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | R12c | A relay that reaches none of its nodes is left for each of them in turn | `CensusTest` |
 | R13a | An answer from one address settles what the other owes | `ReadRouterTest` |
 | R13b | A busy node's core loop is still sent reads | `ReadRouterTest` |
-| R13c | Reads take the core loop for as long as they like | `TeamTurnsTest` |
+| R13c | Reads take the core loop for as long as they like | `ShortReadTest` |
 | R13d | The core loop answers a long read whole | `ShortReadTest` |
 | Sec1 | The far ends that a read is given are taken to be visible | `LimitedUserTest` |
 | Sec2 | A unique constraint's entry shows though its value is hidden | `RolesTest` |

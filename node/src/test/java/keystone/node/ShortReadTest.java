@@ -14,6 +14,7 @@ import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -25,10 +26,11 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.storage.CancelRead;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
-import keystone.wire.storage.StorageTags;
+import keystone.wire.storage.SetAside;
 import org.junit.jupiter.api.Test;
 
 /** Reads at a node's core address (R13). */
@@ -70,7 +72,7 @@ class ShortReadTest {
     List<Message> sent = new ArrayList<>();
     Peer proxy = new Proxy(sent, 0, room);
     SimCluster.Machine backup = cluster.backupOf(0, 1);
-    Receiver service = backup.node.newReadService(backup.process, backup.process);
+    Receiver service = backup.node.newReadService(backup.process, backup.process, backup.process);
     for (long id = 0; id < 3; id++) {
       deliver(service, proxy, requestFor(1).apply(id));
     }
@@ -90,7 +92,7 @@ class ShortReadTest {
   void eachRefusalIsCountedUnderItsCause() {
     write(1, 100);
     SimCluster.Machine backup = cluster.backupOf(0, 1);
-    Receiver service = backup.node.newReadService(backup.process, backup.process);
+    Receiver service = backup.node.newReadService(backup.process, backup.process, backup.process);
     MemoryLedger.Share room = new MemoryLedger(1 << 20).newShare(0);
     Read read = requestFor(1).apply(1L);
     deliver(service, new Proxy(new ArrayList<>(), 0, room), read);
@@ -99,11 +101,119 @@ class ShortReadTest {
     read.serials()[0]++;
     deliver(service, new Proxy(new ArrayList<>(), 0, room), read);
 
+    assertThat(refusalsOf(backup)).isEqualTo(Map.of("unsent_replies", 1.0, "wrong_copy", 1.0));
+  }
+
+  @Test
+  void aBurstTakesOneTurnsShareOfTheCoreLoopAndTheReadLoopsAnswerTheRest() {
+    write(1, 100);
+    SimCluster.Machine backup = cluster.backupOf(0, 1);
+    HeldLoop helper = new HeldLoop(backup.process);
+    backup.node.newReadService(helper, helper, backup.process);
+    Proxy proxy = burst(backup, 10_000);
+    assertThat(proxy.sent).hasSizeBetween(10, 200);
+
+    cluster.runFor(1);
+    assertThat(proxy.sent).hasSizeBetween(4000, 6000);
+    helper.runTasks();
+    cluster.runFor(1);
+
+    assertThat(proxy.sent).hasSize(10_000).allMatch(ShortReadTest::hasOneRow);
+  }
+
+  @Test
+  void onlyWhatNoLoopHasRoomForIsRefusedAndThatAtOnce() {
+    write(1, 100);
+    SimCluster.Machine backup = cluster.backupOf(0, 1);
+    Proxy proxy = burst(backup, 10_000);
+    double refused =
+        10_000.0 - 8192 - (int) proxy.sent.stream().filter(ShortReadTest::hasOneRow).count();
+    assertThat(refusalsOf(backup)).isEqualTo(Map.of("all_loops_full", refused));
+
+    cluster.runFor(1);
+
+    assertThat(proxy.sent).hasSize(10_000);
+    assertThat(refusalsOf(backup)).isEqualTo(Map.of("all_loops_full", refused));
+  }
+
+  @Test
+  void readsThatAreWithdrawnAfterTheyWereHandedOverAreNotAnswered() {
+    write(1, 100);
+    SimCluster.Machine backup = cluster.backupOf(0, 1);
+    Proxy cancels = burst(backup, 500);
+    int answered = cancels.sent.size();
+    for (long id = 0; id < 499; id++) {
+      deliver(backup.node.reads().core(), cancels, new CancelRead(id));
+    }
+    cluster.runFor(1);
+    assertThat(cancels.sent).hasSize(answered + 1);
+
+    Proxy leaves = burst(backup, 500);
+    answered = leaves.sent.size();
+    backup.node.reads().core().disconnected(leaves);
+    cluster.runFor(1);
+    assertThat(leaves.sent).hasSize(answered).hasSizeLessThan(500);
+  }
+
+  @Test
+  void aLongScanKeepsNoShortReadWaitingAtTheReadAddress() {
+    write(100, 1);
+    SimCluster.Machine backup = cluster.backupOf(0, 1);
+    HeldLoop scanLoop = new HeldLoop(backup.process);
+    Receiver service = backup.node.newReadService(backup.process, scanLoop, backup.process);
+    Proxy proxy = new Proxy(new ArrayList<>(), 0, new MemoryLedger(1 << 30).newShare(0));
+    Read fetch = requestFor(1).apply(3L);
+    deliver(service, proxy, scanLike(fetch));
+    deliver(service, proxy, fetch);
+    cluster.runFor(100);
+    assertThat(proxy.sent).hasSize(2).last().matches(ShortReadTest::hasOneRow);
+    assertThat(proxy.sent.getFirst())
+        .isInstanceOfSatisfying(SetAside.class, notice -> assertThat(notice.queued()).isTrue());
+
+    scanLoop.runTasks();
+    cluster.runFor(100);
+    assertThat(((ReadReply) proxy.sent.getLast()).rows().size()).isEqualTo(100);
+  }
+
+  /** Gives the core loop so many reads in one turn, each of which seems to take some time. */
+  private Proxy burst(SimCluster.Machine machine, int count) {
+    Function<Long, Read> reads = requestFor(1);
+    Proxy proxy = new Proxy(new ArrayList<>(), 0, new MemoryLedger(1 << 30).newShare(0));
+    machine.process.setClockReadNanos(10_000);
+    for (long id = 0; id < count; id++) {
+      deliver(machine.node.reads().core(), proxy, reads.apply(id));
+    }
+    machine.process.setClockReadNanos(0);
+    return proxy;
+  }
+
+  private static boolean hasOneRow(Message message) {
+    return message instanceof ReadReply reply && reply.rows().size() == 1;
+  }
+
+  private static Read scanLike(Read other) {
+    return new Read(
+        other.requestId() + 1,
+        other.version(),
+        0,
+        1000,
+        false,
+        new ReadSpec.Scan(0, List.of(), Limit.NONE, Projection.EVERYTHING),
+        ReadInput.NONE,
+        new int[] {0},
+        other.process(),
+        other.serials(),
+        Map.of(),
+        List.of(),
+        ReadCursor.START);
+  }
+
+  private static Map<String, Double> refusalsOf(SimCluster.Machine machine) {
     Readings readings = new Readings();
-    backup.node.refusals().addTo(readings);
+    machine.node.reads().refusals().addTo(readings);
     Map<String, Double> counts = readings.metrics().iterator().next().values();
     counts.values().removeIf(count -> count == 0);
-    assertThat(counts).isEqualTo(Map.of("unsent_replies", 1.0, "wrong_copy", 1.0));
+    return counts;
   }
 
   private static final class Proxy implements Peer {
@@ -124,7 +234,9 @@ class ShortReadTest {
 
     @Override
     public void send(Message message) {
-      sent.add(message);
+      if (message instanceof ReadReply || message instanceof SetAside) {
+        sent.add(message);
+      }
     }
 
     @Override
@@ -133,12 +245,12 @@ class ShortReadTest {
     }
   }
 
-  private static void deliver(Receiver service, Peer from, Read read) {
+  private static void deliver(Receiver service, Peer from, Message message) {
     ByteWriter out = ByteWriter.forMeasuring();
-    read.write(out);
+    message.write(out);
     ByteReader in = new ByteReader(out.toArray());
     in.setLevel(out.level());
-    service.receive(from, StorageTags.READ, in);
+    service.receive(from, message.tag(), in);
   }
 
   private void write(int vertices, int bytes) {

@@ -15,6 +15,7 @@ public final class Stalls {
   private static final Map<String, Durations> BY_KIND = new TreeMap<>();
 
   private final String kind;
+  private long occupiedNanos;
   private long totalNanos;
   private long latestNanos;
   private long latestEndedAtNanos;
@@ -34,6 +35,7 @@ public final class Stalls {
 
   /** Takes the time from one look at the sockets to the next, less what the loop chose to sleep. */
   public void noteTurn(long nanos, long nowNanos) {
+    occupiedNanos += nanos;
     if (nanos > Pacer.MAX_PERIOD_NANOS) {
       totalNanos += nanos;
       latestNanos = nanos;
@@ -42,6 +44,11 @@ public final class Stalls {
         BY_KIND.computeIfAbsent(kind, _ -> new Durations()).record(nanos);
       }
     }
+  }
+
+  /** All its turns, however short: the time for which it ran, or would have if it had been let. */
+  public long occupiedNanos() {
+    return occupiedNanos;
   }
 
   public long totalNanos() {

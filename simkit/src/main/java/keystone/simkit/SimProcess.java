@@ -42,6 +42,8 @@ public final class SimProcess implements Loop, Network {
   private boolean alive = true;
   private boolean paused;
   private long cpuNanos;
+  private long clockReadNanos;
+  private long spentNanos;
   private long clockErrorMillis;
 
   SimProcess(
@@ -142,7 +144,13 @@ public final class SimProcess implements Loop, Network {
 
   @Override
   public long nowNanos() {
-    return simulation.nowNanos() + clockOffsetNanos;
+    spentNanos += clockReadNanos;
+    return simulation.nowNanos() + clockOffsetNanos + spentNanos;
+  }
+
+  /** Puts its clock forward by this much at each reading, so that its work seems to take time. */
+  public void setClockReadNanos(long nanos) {
+    clockReadNanos = nanos;
   }
 
   @Override

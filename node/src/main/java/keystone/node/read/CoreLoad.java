@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.LongSupplier;
 import keystone.runtime.Loop;
+import keystone.runtime.Stalls;
 
 /**
  * Whether a node's core loop has time for short reads (R13). While it has, they share its packets
- * and wake-ups with the writes, and the read loops sleep. Only {@link #isBusy} may be called off
- * the core loop.
+ * and wake-ups with the writes, and the read loops sleep. It goes by the clock, since a loop that
+ * waits for a core, or whose host withholds one, is full long before its CPU time says so. Only
+ * {@link #isBusy} may be called off the core loop.
  */
 public final class CoreLoad {
   /** Beyond this share of its time, a loop's queue grows quickly. */
@@ -21,26 +23,31 @@ public final class CoreLoad {
 
   private final Loop loop;
   private final Meter meter;
+  private final Stalls stalls;
   private volatile boolean busy;
   private long fullAtNanos;
   private long reviewedAtNanos;
   private long coreNanos;
   private long readNanos;
+  private long occupiedNanos;
 
-  /** The share of its time that the core loop has worked, in which each tick counts for half. */
+  /** The share of its time that the core loop was occupied, in which each tick counts for half. */
   private double coreShare;
 
-  /**
-   * The CPU time of the core loop, and of the read loops in all. Time spent waiting for a core must
-   * not count: more threads would only take more of what is short.
-   */
+  /** The CPU time of the core loop, and of the read loops in all. */
   public record Meter(LongSupplier coreNanos, LongSupplier readNanos) {
     /** For loops whose work takes no time. */
     public static final Meter IDLE = new Meter(() -> 0, () -> 0);
   }
 
   public CoreLoad(Loop loop, Meter meter) {
+    this(loop, meter, loop.stalls());
+  }
+
+  CoreLoad(Loop loop, Meter meter, Stalls stalls) {
     this.loop = loop;
+    this.stalls = stalls;
+    occupiedNanos = stalls.occupiedNanos();
     this.meter = meter;
     reviewedAtNanos = loop.nowNanos();
     coreNanos = meter.coreNanos.getAsLong();
@@ -66,9 +73,14 @@ public final class CoreLoad {
     reviewedAtNanos = nowNanos;
     coreNanos += coreWorkNanos;
     readNanos += readWorkNanos;
-    coreShare = (coreShare + (double) coreWorkNanos / (double) Math.max(1, elapsedNanos)) / 2;
+    long tookNanos = Math.max(coreWorkNanos, stalls.occupiedNanos() - occupiedNanos);
+    occupiedNanos = stalls.occupiedNanos();
+    coreShare = (coreShare + (double) tookNanos / (double) Math.max(1, elapsedNanos)) / 2;
+    // Back on the core loop, reads would be held up as much as its own work is.
+    double stretch = coreWorkNanos == 0 ? 1 : (double) tookNanos / (double) coreWorkNanos;
+    double apartNanos = (double) tookNanos + stretch * (double) readWorkNanos;
     // Together on one loop, reads and writes take about two thirds of what they take apart.
-    if (coreShare > FULL_SHARE || (busy && coreWorkNanos + readWorkNanos > elapsedNanos)) {
+    if (coreShare > FULL_SHARE || (busy && apartNanos > (double) elapsedNanos)) {
       full();
     } else if (busy && nowNanos - fullAtNanos >= CALM_NANOS) {
       busy = false;

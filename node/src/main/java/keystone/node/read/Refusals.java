@@ -14,6 +14,7 @@ public final class Refusals {
   /** The rule that refused. docs/monitoring.md explains each. */
   enum Cause {
     DEADLINE,
+    ALL_LOOPS_FULL,
     WAITING_ROOM,
     DISPLACED,
     UNSENT_REPLIES,

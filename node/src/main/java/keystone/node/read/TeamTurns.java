@@ -4,11 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.BooleanSupplier;
 import keystone.model.catalog.Team;
 import keystone.runtime.FairQueue;
 import keystone.runtime.Loop;
-import keystone.store.read.ReadTask;
 
 /**
  * Shares one read loop among teams, by the time that their reads take. A team is known by its
@@ -16,14 +14,11 @@ import keystone.store.read.ReadTask;
  *
  * <p>A team that has had its slice of a turn must wait for a later one, so other teams' replies
  * leave, and their next requests come in, between its reads. The loop never idles while one waits,
- * and a team that is alone waits only on the core loop, for the sake of writes and heartbeats.
+ * and a team that is alone never waits.
  */
 final class TeamTurns {
   /** A turn gives a team of the default share this much. */
-  private static final double SLICE_NANOS = (double) MICROSECONDS.toNanos(500);
-
-  /** What reads may take of a turn of the core loop. */
-  private static final double CORE_TURN_NANOS = 4 * SLICE_NANOS;
+  static final double SLICE_NANOS = (double) MICROSECONDS.toNanos(500);
 
   private static final long ALONE_AFTER_NANOS = SECONDS.toNanos(1);
   private static final int MAX_ACCOUNTS = 32_768;
@@ -35,7 +30,6 @@ final class TeamTurns {
   private static final long MAX_COLD_BYTES = 32 << 20;
 
   private final Loop loop;
-  private final boolean besideWrites;
   private final Int2ObjectOpenHashMap<Account> accounts = new Int2ObjectOpenHashMap<>();
   private final FairQueue<Deferred> queue = new FairQueue<>(SLICE_NANOS);
   private final Runnable nextTurn = this::nextTurn;
@@ -44,7 +38,6 @@ final class TeamTurns {
   private boolean turnScheduled;
 
   private long turnNanos;
-  private long coreTurnNanos;
 
   /** A read that waits for its team's turn. */
   interface Deferred {
@@ -71,9 +64,8 @@ final class TeamTurns {
     }
   }
 
-  TeamTurns(Loop loop, boolean besideWrites) {
+  TeamTurns(Loop loop) {
     this.loop = loop;
-    this.besideWrites = besideWrites;
     this.rivalSeenNanos = loop.nowNanos() - ALONE_AFTER_NANOS;
     accounts.put(0, latest);
   }
@@ -90,7 +82,7 @@ final class TeamTurns {
   }
 
   boolean mayRunNow(Account team) {
-    return team.flow.size() == 0 && team.flow.isWithinShare() && coreTurnNanos < CORE_TURN_NANOS;
+    return team.flow.size() == 0 && team.flow.isWithinShare();
   }
 
   /** Runs a read in its team's turn, or sheds it at its deadline. */
@@ -113,25 +105,8 @@ final class TeamTurns {
   /** Counts the time of a read that {@link #mayRunNow} or {@link #defer} let run. */
   void charge(Account team, long nanos, long nowNanos) {
     turnNanos += nanos;
-    if (besideWrites && nanos > 0) {
-      if (coreTurnNanos == 0) {
-        loop.atEndOfTurn(() -> coreTurnNanos = 0);
-      }
-      coreTurnNanos += nanos;
-    }
     if (!isAlone(nowNanos)) {
       team.flow.charge(Team.weighted((double) nanos, team.badge));
-    }
-  }
-
-  /** Tells a read that starts now to answer in short chunks, if others need the loop. */
-  void instruct(ReadTask task, long nowNanos) {
-    BooleanSupplier isTimeUp = () -> loop.nowNanos() - nowNanos > SLICE_NANOS;
-    if (besideWrites) {
-      task.yieldToWrites(isTimeUp);
-    }
-    if (!isAlone(nowNanos)) {
-      task.keepShort(isTimeUp);
     }
   }
 

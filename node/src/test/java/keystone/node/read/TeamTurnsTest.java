@@ -17,7 +17,7 @@ class TeamTurnsTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimProcess loop = simulation.newProcess("node");
-  private TeamTurns turns = new TeamTurns(loop, false);
+  private final TeamTurns turns = new TeamTurns(loop);
   private final List<Team> served = new ArrayList<>();
   private final List<Team> shed = new ArrayList<>();
 
@@ -33,24 +33,6 @@ class TeamTurnsTest {
     account.addColdBytes(1 << 30);
     assertThat(turns.isOverColdShare(account, loop.nowNanos())).isFalse();
     assertThat(turns.mayFetchMore(account, loop.nowNanos())).isTrue();
-  }
-
-  @Test
-  void onTheCoreLoopEvenATeamThatIsAloneLeavesTimeForWrites() {
-    turns = new TeamTurns(loop, true);
-    read(SMALL, 10);
-    simulation.runFor(Duration.ofSeconds(2));
-    served.clear();
-    loop.execute(() -> {
-      for (int i = 0; i < 100; i++) {
-        read(SMALL, 100);
-      }
-      assertThat(served).hasSize(20);
-    });
-    simulation.runFor(Duration.ofMillis(1));
-    assertThat(served).hasSize(100);
-    read(SMALL, 100);
-    assertThat(served).hasSize(101);
   }
 
   @Test
