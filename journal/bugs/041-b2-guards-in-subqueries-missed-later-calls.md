@@ -11,7 +11,7 @@
 **Cause.** `Turns` judged whole clauses. A subquery gave all its rows for one outer row at once, a `WHERE` shared the fate of its clause, and a
 write that an earlier clause must not see ended the turn.
 
-**Fix.** The `WayToCalls` goes on into a subquery, whose turns then pass each row on at once (`TurnStep`). Such a `WHERE` becomes a clause of its own.
+**Fix.** The `WayToCalls` goes on into a subquery, whose turns then pass each row on at once (`TurnStep`). The late terms of a `WHERE` become a clause of their own.
 A write that only earlier clauses could see notes its rows, and is made after the last turn (`PostponedWrite`).
 
 | Option that lost | Why |
@@ -24,10 +24,12 @@ A write that only earlier clauses could see notes its rows, and is made after th
 `apoc.atomic` but `update` now read one property.
 
 **What no order can give.** If a clause between a write and the call reads that write, it must see the writes of all rows, and those need all the
-guards first. The guards then see no call, as in Neo4j. The same holds for a write that both reads what the call writes and changes what the guard
-reads, and for one that changes what the guard reads and binds a variable. These two could be mended, and are not.
+guards first. The guards then see no call.
+
+**Still open.** A write cannot be postponed if it binds a variable, or reads what the call writes. If it also changes something that the guard's own term
+reads, or a later clause, or a later term that may fail or has a subquery, it still ends the turn. `OpenDifferencesTest` shows it.
 
 **Cost.** Such a subquery's rows go one at a time. A property of an element whose `DELETE` is postponed can still be read before the call, where
 that used to fail.
 
-**Tests.** Three paragraphs of `known-answers.txt`, and the subqueries of `RandomDebits`, which `EffectsTest` compares with APOC.
+**Tests.** Four paragraphs of `known-answers.txt`, and the subqueries of `RandomDebits`, which `EffectsTest` compares with APOC.

@@ -29,6 +29,6 @@ write, a `MATCH` is joined without its guards, which then test the whole matches
 
 **Cost.** A `MATCH` that keeps such a term takes a round for each row that enters it.
 
-**Still open.** A filter inside an earlier subquery does not see the calls for that subquery's own earlier rows. `OpenDifferencesTest` shows it.
+**Left open then, and [fixed since](041-b2-guards-in-subqueries-missed-later-calls.md).** A filter inside an earlier subquery did not see the calls for that subquery's own earlier rows.
 
 **Tests.** `LateTermsTest`, and a paragraph of `known-answers.txt`.

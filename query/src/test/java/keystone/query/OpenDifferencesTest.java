@@ -8,7 +8,7 @@ import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Statements that end otherwise than in Neo4j. */
+/** Statements that end otherwise than in Neo4j, or than they should. */
 @Tag("known-issue")
 final class OpenDifferencesTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
@@ -23,6 +23,21 @@ final class OpenDifferencesTest {
     database.limitCheckpoints(300);
 
     check("MATCH (:G {id: 0}) (()--()--())+ (b:G) RETURN count(DISTINCT b)", "[[18]]", "TIMED_OUT");
+  }
+
+  /** No row's filter may see the new edges, and the write cannot wait, since it binds one. */
+  @Test
+  void aFilterSeesEarlierCallsThoughItReadsWhatAWriteInBetweenBinds() {
+    database.run("CREATE (:A {b: 100})");
+
+    check(
+        """
+        MATCH (a:A) UNWIND [60, 60] AS v WITH * WHERE a.b >= v + COUNT { (a)-[:PAID]->() }
+        CREATE (a)-[p:PAID]->() WITH * CALL apoc.atomic.subtract(a, 'b', v) YIELD newValue
+        RETURN newValue
+        """,
+        "[[40]]",
+        "[[40], [-20]]");
   }
 
   private void check(String statement, String right, String known) {

@@ -18,10 +18,11 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.Traits;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.ConstraintType;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a MATCH whose terms read what a later call writes. One match must see the calls for those
- * before it, so such terms are tested after the MATCH.
+ * Splits a MATCH or a WITH whose terms read what a later call writes. One match must see the calls
+ * for those before it, so such terms are tested after the MATCH.
  *
  * <p>They also stay in it, unless its vertices are found without them. Matches have no order, so
  * those that fail before any call may be taken to come first.
@@ -33,6 +34,8 @@ record LateTerms(Builder builder, Set<String> bound, Predicate<Expression> isDis
   /** Makes a WITH that only filters. */
   static final Projection EVERYTHING = Projection.of(true, List.of());
 
+  private record Sorted(List<Expression> early, List<Expression> late) {}
+
   /** The MATCH, and then its filter if it has one. */
   List<Clause> split(Clause.Match match) {
     if (match.optional() || !keepsAll(match)) {
@@ -40,18 +43,36 @@ record LateTerms(Builder builder, Set<String> bound, Predicate<Expression> isDis
     }
 
     List<Expression> repeatable = termsOf(match, term -> !Mentions.of(term).unrepeatable);
-    List<Expression> early = new ArrayList<>();
-    List<Expression> late = new ArrayList<>();
-    for (Expression term : repeatable) {
-      // A late term may be what keeps a later one from failing.
-      boolean isLate =
-          isDisturbed.test(term) || (!late.isEmpty() && Failures.mayFail(term, builder.scope));
-      (isLate ? late : early).add(term);
-    }
-
+    Sorted terms = sorted(repeatable);
     // A guard comes after the other terms of its MATCH.
-    late.addAll(termsOf(match, term -> Mentions.of(term).unrepeatable));
-    return List.of(testing(match, isFoundBy(early, match) ? early : repeatable), filter(late));
+    terms.late.addAll(termsOf(match, term -> Mentions.of(term).unrepeatable));
+    return List.of(
+        testing(match, isFoundBy(terms.early, match) ? terms.early : repeatable),
+        filter(terms.late));
+  }
+
+  /** The WITH and its early terms, and then its late ones. It must have some of those. */
+  List<Clause> split(Clause.With with) {
+    Sorted terms = sorted(Expressions.conjuncts(with.where()));
+    Projection items = with.projection();
+    return List.of(
+        new Clause.With(ProjectionPlanner.keepingScope(items), allOf(terms.early)),
+        new Clause.With(Projection.of(items.names()), allOf(terms.late)));
+  }
+
+  private Sorted sorted(List<Expression> terms) {
+    Sorted sorted = new Sorted(new ArrayList<>(), new ArrayList<>());
+    for (Expression term : terms) {
+      // A late term may be what keeps a later one from failing. No term passes a guard.
+      boolean follows = !sorted.late.isEmpty();
+      boolean isLate =
+          isDisturbed.test(term)
+              || (follows && Failures.mayFail(term, builder.scope))
+              || (follows && Mentions.of(term).unrepeatable)
+              || sorted.late.stream().anyMatch(late -> Mentions.of(late).traits.mustRun());
+      (isLate ? sorted.late : sorted.early).add(term);
+    }
+    return sorted;
   }
 
   /** A plain MATCH without its guards, and then those. Otherwise just the MATCH. */
@@ -147,10 +168,11 @@ record LateTerms(Builder builder, Set<String> bound, Predicate<Expression> isDis
   }
 
   private static Clause.Match testing(Clause.Match match, List<Expression> terms) {
-    return new Clause.Match(
-        false,
-        match.patterns(),
-        terms.isEmpty() ? null : Expressions.join(BinaryOperator.AND, terms));
+    return new Clause.Match(false, match.patterns(), allOf(terms));
+  }
+
+  private static @Nullable Expression allOf(List<Expression> terms) {
+    return terms.isEmpty() ? null : Expressions.join(BinaryOperator.AND, terms);
   }
 
   private static Clause filter(List<Expression> terms) {

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -159,13 +160,11 @@ final class Turns {
         term -> way.lastToDisturb(builder, effects().add(term)) != null;
     Predicate<@Nullable Expression> isLate =
         where -> Expressions.conjuncts(where).stream().anyMatch(isDisturbed);
+    Supplier<LateTerms> terms =
+        () -> new LateTerms(builder, effects().addAll(earlier).bound(), isDisturbed);
     return switch (clause) {
-      case Clause.Match match when isLate.test(match.where()) ->
-          new LateTerms(builder, effects().addAll(earlier).bound(), isDisturbed).split(match);
-      case Clause.With(var items, var where) when !streams(items) && isLate.test(where) ->
-          List.of(
-              new Clause.With(ProjectionPlanner.keepingScope(items), null),
-              new Clause.With(Projection.of(items.names()), where));
+      case Clause.Match match when isLate.test(match.where()) -> terms.get().split(match);
+      case Clause.With with when isLate.test(with.where()) -> terms.get().split(with);
       case Clause.CallProcedure(var procedure, var arguments, var yields, var where)
           when isLate.test(where) ->
           List.of(
