@@ -34,6 +34,7 @@ public record Team(
   public static final Team NOBODY = withDefaults(0, "");
 
   private static final int SHARE_BITS = 14;
+  private static final int LONG_READS = 1 << 30;
 
   private static final int FORMAT = 3;
 
@@ -57,7 +58,15 @@ public record Team(
 
   /** That of its long reads, which nodes queue apart from its others, with the least share. */
   public int longReadBadge() {
-    return 1 << 30 | id << SHARE_BITS | 1;
+    return LONG_READS | id << SHARE_BITS | 1;
+  }
+
+  public static int idOf(int badge) {
+    return (badge & ~LONG_READS) >>> SHARE_BITS;
+  }
+
+  public static boolean isOfLongReads(int badge) {
+    return (badge & LONG_READS) != 0;
   }
 
   public static int shareOf(int badge) {

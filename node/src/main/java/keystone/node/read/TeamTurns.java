@@ -14,7 +14,8 @@ import keystone.runtime.Loop;
  *
  * <p>A team that has had its slice of a turn must wait for a later one, so other teams' replies
  * leave, and their next requests come in, between its reads. The loop never idles while one waits,
- * and a team that is alone never waits.
+ * and a team that is alone never waits. A team's short reads are rivals of its long ones, but not
+ * the other way round.
  */
 final class TeamTurns {
   /** A turn gives a team of the default share this much. */
@@ -34,7 +35,8 @@ final class TeamTurns {
   private final FairQueue<Deferred> queue = new FairQueue<>(SLICE_NANOS);
   private final Runnable nextTurn = this::nextTurn;
   private Account latest = new Account(0, queue.newFlow());
-  private long rivalSeenNanos;
+  private long otherBadgeSeenNanos;
+  private long otherTeamSeenNanos;
   private boolean turnScheduled;
 
   private long turnNanos;
@@ -52,6 +54,7 @@ final class TeamTurns {
     private final int badge;
     private final FairQueue<Deferred>.Flow flow;
     private long coldBytes;
+    private long diskBytes;
 
     private Account(int badge, FairQueue<Deferred>.Flow flow) {
       this.badge = badge;
@@ -59,14 +62,21 @@ final class TeamTurns {
     }
 
     /** Counts bytes that the team has begun to wait for, or if negative has ceased to. */
-    void addColdBytes(long bytes) {
+    void addColdBytes(boolean ofBucket, long bytes) {
       coldBytes += bytes;
+      diskBytes += ofBucket ? 0 : bytes;
+    }
+
+    /** A read of the disk is over in a moment, so those that wait for the bucket don't count. */
+    private long bytesAhead(boolean ofBucket) {
+      return ofBucket ? coldBytes : diskBytes;
     }
   }
 
   TeamTurns(Loop loop) {
     this.loop = loop;
-    this.rivalSeenNanos = loop.nowNanos() - ALONE_AFTER_NANOS;
+    otherBadgeSeenNanos = loop.nowNanos() - ALONE_AFTER_NANOS;
+    otherTeamSeenNanos = otherBadgeSeenNanos;
     accounts.put(0, latest);
   }
 
@@ -75,8 +85,11 @@ final class TeamTurns {
       if (accounts.size() >= MAX_ACCOUNTS) {
         accounts.values().removeIf(old -> old.flow.size() == 0 && old.coldBytes == 0);
       }
+      if (Team.idOf(badge) != Team.idOf(latest.badge)) {
+        otherTeamSeenNanos = nowNanos;
+      }
       latest = accounts.computeIfAbsent(badge, (int key) -> new Account(key, queue.newFlow()));
-      rivalSeenNanos = nowNanos;
+      otherBadgeSeenNanos = nowNanos;
     }
     return latest;
   }
@@ -105,21 +118,22 @@ final class TeamTurns {
   /** Counts the time of a read that {@link #mayRunNow} or {@link #defer} let run. */
   void charge(Account team, long nanos, long nowNanos) {
     turnNanos += nanos;
-    if (!isAlone(nowNanos)) {
+    if (!isAlone(team, nowNanos)) {
       team.flow.charge(Team.weighted((double) nanos, team.badge));
     }
   }
 
-  boolean isOverColdShare(Account team, long nowNanos) {
-    return Team.weighted((double) team.coldBytes, team.badge) > COLD_SHARE_BYTES
-        && !isAlone(nowNanos);
+  boolean isOverColdShare(Account team, boolean ofBucket, long nowNanos) {
+    return Team.weighted((double) team.bytesAhead(ofBucket), team.badge) > COLD_SHARE_BYTES
+        && !isAlone(team, nowNanos);
   }
 
-  boolean mayFetchMore(Account team, long nowNanos) {
-    return team.coldBytes < MAX_COLD_BYTES || isAlone(nowNanos);
+  boolean mayFetchMore(Account team, boolean ofBucket, long nowNanos) {
+    return team.bytesAhead(ofBucket) < MAX_COLD_BYTES || isAlone(team, nowNanos);
   }
 
-  boolean isAlone(long nowNanos) {
+  boolean isAlone(Account team, long nowNanos) {
+    long rivalSeenNanos = Team.isOfLongReads(team.badge) ? otherBadgeSeenNanos : otherTeamSeenNanos;
     return nowNanos - rivalSeenNanos >= ALONE_AFTER_NANOS;
   }
 

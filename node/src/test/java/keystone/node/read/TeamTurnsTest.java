@@ -30,9 +30,9 @@ class TeamTurnsTest {
     }
     assertThat(served).hasSize(101);
     TeamTurns.Account account = turns.account(SMALL.badge(), loop.nowNanos());
-    account.addColdBytes(1 << 30);
-    assertThat(turns.isOverColdShare(account, loop.nowNanos())).isFalse();
-    assertThat(turns.mayFetchMore(account, loop.nowNanos())).isTrue();
+    account.addColdBytes(true, 1 << 30);
+    assertThat(turns.isOverColdShare(account, true, loop.nowNanos())).isFalse();
+    assertThat(turns.mayFetchMore(account, true, loop.nowNanos())).isTrue();
   }
 
   @Test
@@ -52,13 +52,43 @@ class TeamTurnsTest {
   void aTeamThatWaitsForMuchColdDataIsRefused() {
     TeamTurns.Account quiet = turns.account(QUIET.badge(), loop.nowNanos());
     TeamTurns.Account cold = turns.account(SMALL.badge(), loop.nowNanos());
-    cold.addColdBytes(1 << 20);
-    assertThat(turns.isOverColdShare(cold, loop.nowNanos())).isTrue();
-    assertThat(turns.mayFetchMore(cold, loop.nowNanos())).isTrue();
-    cold.addColdBytes(100 << 20);
-    assertThat(turns.mayFetchMore(cold, loop.nowNanos())).isFalse();
-    assertThat(turns.isOverColdShare(quiet, loop.nowNanos())).isFalse();
-    assertThat(turns.mayFetchMore(quiet, loop.nowNanos())).isTrue();
+    cold.addColdBytes(true, 1 << 20);
+    assertThat(turns.isOverColdShare(cold, true, loop.nowNanos())).isTrue();
+    assertThat(turns.mayFetchMore(cold, true, loop.nowNanos())).isTrue();
+    cold.addColdBytes(true, 100 << 20);
+    assertThat(turns.mayFetchMore(cold, true, loop.nowNanos())).isFalse();
+    assertThat(turns.isOverColdShare(quiet, true, loop.nowNanos())).isFalse();
+    assertThat(turns.mayFetchMore(quiet, true, loop.nowNanos())).isTrue();
+  }
+
+  @Test
+  void whatATeamAwaitsFromTheBucketDoesNotKeepItFromTheDisk() {
+    turns.account(QUIET.badge(), loop.nowNanos());
+    TeamTurns.Account cold = turns.account(SMALL.badge(), loop.nowNanos());
+    cold.addColdBytes(true, 100 << 20);
+    assertThat(turns.mayFetchMore(cold, false, loop.nowNanos())).isTrue();
+    assertThat(turns.isOverColdShare(cold, false, loop.nowNanos())).isFalse();
+    cold.addColdBytes(false, 100 << 20);
+    assertThat(turns.mayFetchMore(cold, false, loop.nowNanos())).isFalse();
+  }
+
+  @Test
+  void aTeamsLongReadsGiveWayToItsShortOnesAndAreNoRivalsOfThose() {
+    read(SMALL, 10);
+    simulation.runFor(Duration.ofSeconds(2));
+    TeamTurns.Account scans = turns.account(SMALL.longReadBadge(), loop.nowNanos());
+    for (int i = 0; i < 100; i++) {
+      read(SMALL, 100);
+    }
+    assertThat(served).hasSize(101);
+    TeamTurns.Account others = turns.account(SMALL.badge(), loop.nowNanos());
+    others.addColdBytes(true, 100 << 20);
+    assertThat(turns.mayFetchMore(others, true, loop.nowNanos())).isTrue();
+
+    scans.addColdBytes(true, 100 << 20);
+    turns.charge(scans, 100_000, loop.nowNanos());
+    assertThat(turns.mayFetchMore(scans, true, loop.nowNanos())).isFalse();
+    assertThat(turns.mayRunNow(scans)).isFalse();
   }
 
   @Test
