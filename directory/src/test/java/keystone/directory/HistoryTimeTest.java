@@ -116,7 +116,8 @@ final class HistoryTimeTest {
         .forEach(each -> each.setClockError(HOURS.toMillis(1)));
     cluster.runMillis(1_500);
     assertDatingHoldsTheTimeOf(nodes.getFirst());
-    assertThat(look().dating().doubtMillis()).isZero();
+    Dating agreed = look().dating();
+    assertThat(agreed.earliestMillis()).isEqualTo(agreed.millis());
   }
 
   /** A report is in whole seconds, and a moment old. */

@@ -19,6 +19,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.RestoreFence;
 import keystone.model.change.Change;
+import keystone.model.change.KeyUse;
 import keystone.proxy.system.Administration;
 import keystone.store.history.HistoryLayout;
 import keystone.store.manifest.BucketLayout;
@@ -149,6 +150,12 @@ final class Adoption {
     EarlierRun earlier = new EarlierRun(session, blobs, graph.source, progress);
     if (hasSchema) {
       earlier.requireReplaceableBy(graph.catalog);
+      // Its unfinished constraints are about to get new ids (W30).
+      for (KeyUse.Build build : KeyUse.Build.partedByNewIds(graph.catalog, session.level())) {
+        attachments
+            .computeIfAbsent(build.revocation().partition(segments.size()), _ -> new ArrayList<>())
+            .add(build.revoking(vouched.toEpochMilli()));
+      }
     }
     RestoreMarks marks = earlier.marks();
     marks.add(graph.version, graph.isLatest, graph.catalog);

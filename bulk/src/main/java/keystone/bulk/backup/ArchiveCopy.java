@@ -151,6 +151,15 @@ final class ArchiveCopy {
     }
   }
 
+  /**
+   * Copies the epochs in a gap of the copy. Takes the name of the last one's header, if that is
+   * known.
+   */
+  void fill(long after, long through, String header) {
+    skipTo(after);
+    catchUp(new HistoryState.Archive(0, after, through, header), _ -> {});
+  }
+
   /** Oldest first. */
   private List<Entry> epochsThrough(HistoryState.Archive archive) {
     List<Entry> walked = new ArrayList<>();

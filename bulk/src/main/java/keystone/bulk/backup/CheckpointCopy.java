@@ -55,6 +55,16 @@ record CheckpointCopy(
     return new BlobInfo(described.name(), described.bytes().length, 0);
   }
 
+  /**
+   * Copies what has gone of the checkpoints that the copy has plans for. Takes its objects' sizes.
+   */
+  void mend(HistoryState state, Map<String, Long> held) {
+    List<Entry> plans = bucket.plans();
+    offered(state, bucket.layout().ownerEpoch()).stream()
+        .filter(each -> plans.stream().anyMatch(plan -> plan.through() == each.version()))
+        .forEach(each -> copy(each, held));
+  }
+
   /** No epoch of the copy will follow a scheduled checkpoint before this version. */
   private long firstUseful(List<BlobInfo> listing, long start) {
     List<Entry> own =

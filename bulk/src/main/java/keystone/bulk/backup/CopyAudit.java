@@ -2,33 +2,35 @@ package keystone.bulk.backup;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import keystone.blob.BlobInfo;
-import keystone.blob.BlobStore;
-import keystone.blob.Urgency;
 import keystone.bulk.BulkException;
 import keystone.bulk.Fibers;
 import keystone.bulk.Progress;
 import keystone.model.KeystoneException;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
+import keystone.store.history.Description;
+import keystone.store.history.HistoryLayout.Entry;
 import keystone.store.history.RestorePoint;
 import keystone.store.history.StoredHistory;
-import keystone.store.manifest.BucketLayout;
 import keystone.wire.history.ChangeFileRef;
+import keystone.wire.history.Epoch;
+import keystone.wire.history.HistoryState;
 
 /**
- * Looks at a follower's copy as a restore of its latest point would, and copies again what is
- * missing or damaged (K21). Each round looks for every object, and reads some back. Its methods
- * block.
+ * Looks at a follower's copy as restores would, and copies again what is missing or damaged (K21).
+ * Each round looks for every checkpoint and header, and for the latest point's files. It reads some
+ * of all times' objects back. Its methods block.
  */
 final class CopyAudit {
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(20);
@@ -45,7 +47,11 @@ final class CopyAudit {
   private final Progress progress;
   private long dueNanos;
   private long readingDueNanos;
+
+  // How far the reading has come, and where it ends in the archive.
   private String readThrough = "";
+  private long readVersion;
+  private long lastToRead;
 
   CopyAudit(Loop loop, Progress progress) {
     this.loop = loop;
@@ -55,16 +61,16 @@ final class CopyAudit {
   }
 
   /**
-   * Makes a round if one is due. It throws if it finds no point, or cannot mend an object, and the
-   * next is then due at once.
+   * Makes a round if one is due. It throws if it finds no point, or cannot mend an object of the
+   * latest, and the next is then due at once.
    */
-  void runIfDue(FollowerBucket bucket) {
+  void runIfDue(CheckpointCopy checkpoints, HistoryState state) {
     long startNanos = loop.nowNanos();
     if (startNanos - dueNanos < 0) {
       return;
     }
     try (Passage passage = new Passage()) {
-      new Round(bucket, passage).run();
+      new Round(checkpoints, state, passage).run();
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -83,27 +89,115 @@ final class CopyAudit {
 
   private final class Round {
     private final FollowerBucket bucket;
-    private final Passage passage;
-    private final Map<String, ChangeFileRef> changes = new HashMap<>();
+    private final HistoryState state;
+    private final CheckpointCopy checkpoints;
+    private final CopyMending mending;
 
-    Round(FollowerBucket bucket, Passage passage) {
-      this.bucket = bucket;
-      this.passage = passage;
+    /** Those of the checkpoints that the cluster lists. */
+    private final List<Description> descriptions = new ArrayList<>();
+
+    /** The objects that a restore of the latest point reads. */
+    private final Set<String> ofLatest = new HashSet<>();
+
+    /** The archive is needed from here on, which is the earliest scheduled checkpoint. */
+    private long start = Long.MAX_VALUE;
+
+    Round(CheckpointCopy checkpoints, HistoryState state, Passage passage) {
+      this.bucket = checkpoints.bucket();
+      this.state = state;
+      this.checkpoints = checkpoints;
+      mending = new CopyMending(bucket, passage, progress);
     }
 
     void run() throws IOException {
-      RestorePoint point = Fibers.call(loop, this::latestPoint);
-      NavigableMap<String, Long> needed = new TreeMap<>(point.checkpoint().objectSizes());
-      for (ChangeFileRef file : point.files()) {
-        changes.put(file.name(), file);
-        needed.put(file.name(), (long) file.sizeBytes());
-      }
+      readDescriptions();
+      fillGaps();
       Map<String, Long> held = new HashMap<>();
       for (BlobInfo object : Copies.await(bucket.target().list(""))) {
         held.put(object.name(), object.sizeBytes());
       }
+      lookFor(latestPoint(), held);
+      if (loop.nowNanos() - readingDueNanos >= 0) {
+        readBack();
+      }
+      checkpoints.mend(state, held);
+    }
+
+    private void readDescriptions() {
+      for (Entry entry : bucket.list(bucket.layout().descriptionFolder())) {
+        if (state.listed().stream().anyMatch(entry::isOf)) {
+          String name = entry.object().name();
+          mending
+              .decoded(name, Description::decode)
+              .ifPresentOrElse(descriptions::add, () -> giveUp(name));
+        }
+        if (state.listed().stream().anyMatch(each -> each.isScheduled() && entry.isOf(each))) {
+          start = Math.min(start, entry.through());
+        }
+      }
+    }
+
+    /** Oldest first. */
+    private List<Entry> headers() {
+      return bucket.list(bucket.layout().epochFolder()).stream()
+          .filter(header -> header.through() > start)
+          .sorted(StoredHistory.IN_ORDER)
+          .toList();
+    }
+
+    private void fillGaps() {
+      long reached = start;
+      for (Entry header : headers()) {
+        if (header.after() > reached) {
+          try {
+            String previous =
+                mending
+                    .decoded(header.object().name(), Epoch::decode)
+                    .map(Epoch::previous)
+                    .orElse("");
+            new ArchiveCopy(bucket, checkpoints.workers()).fill(reached, header.after(), previous);
+            progress.note(
+                "Copied the archive after version %d, through %d, which the copy lacked."
+                    .formatted(reached, header.after()));
+          } catch (ArchiveCopy.Gap e) {
+            progress.note("The copy lacks some earlier times, and " + e.getMessage());
+          }
+        }
+        reached = header.through();
+      }
+    }
+
+    private RestorePoint latestPoint() {
+      try {
+        return Fibers.call(loop, this::findLatestPoint);
+      } catch (Unrestorable _) {
+        long base = descriptions.stream().mapToLong(Description::version).max().orElse(start);
+        checkpoints
+            .workers()
+            .forEach(
+                "Checking the archive",
+                headers().stream().filter(header -> header.through() > base).toList(),
+                header -> {
+                  var _ = mending.decoded(header.object().name(), Epoch::decode);
+                });
+        return Fibers.call(loop, this::findLatestPoint);
+      }
+    }
+
+    private RestorePoint findLatestPoint() {
+      try {
+        return new StoredHistory(bucket.target())
+            .at(bucket.layout().clusterId(), Instant.MAX)
+            .orElseThrow(() -> new Unrestorable("it has no checkpoint."));
+      } catch (KeystoneException | FormatException e) {
+        throw new Unrestorable(e.getMessage() + ".");
+      }
+    }
+
+    private void lookFor(RestorePoint point, Map<String, Long> held) throws IOException {
+      Map<String, Long> paged = new TreeMap<>(point.checkpoint().objectSizes());
       for (String name : importedBy(point)) {
-        needed.put(
+        paged.put(
             name,
             held.containsKey(name)
                 ? held.get(name)
@@ -111,23 +205,17 @@ final class CopyAudit {
                     .orElseThrow(() -> lackedByBoth(name))
                     .sizeBytes());
       }
-      for (Map.Entry<String, Long> object : needed.entrySet()) {
-        if (!object.getValue().equals(held.get(object.getKey()))) {
-          mend(object.getKey(), object.getValue());
+      ofLatest.addAll(paged.keySet());
+      point.files().forEach(file -> ofLatest.add(file.name()));
+      for (Map.Entry<String, Long> object : paged.entrySet()) {
+        if (!object.getValue().equals(held.put(object.getKey(), object.getValue()))) {
+          readPaged(object.getKey(), object.getValue());
         }
       }
-      if (loop.nowNanos() - readingDueNanos >= 0) {
-        readBack(needed);
-      }
-    }
-
-    private RestorePoint latestPoint() {
-      try {
-        return new StoredHistory(bucket.target())
-            .at(bucket.layout().clusterId(), Instant.MAX)
-            .orElseThrow(() -> new Unrestorable("it has no checkpoint."));
-      } catch (KeystoneException | FormatException e) {
-        throw new Unrestorable(e.getMessage() + ".");
+      for (ChangeFileRef file : point.files()) {
+        if (held.getOrDefault(file.name(), 0L) != file.sizeBytes()) {
+          readChanges(file);
+        }
       }
     }
 
@@ -142,55 +230,71 @@ final class CopyAudit {
           .toList();
     }
 
-    private void readBack(NavigableMap<String, Long> needed) throws IOException {
+    /** Goes on through the checkpoints' objects, and then the epochs that there were at first. */
+    private void readBack() throws IOException {
       long endNanos = loop.nowNanos() + READING_A_ROUND.toNanos();
-      for (Map.Entry<String, Long> object : needed.tailMap(readThrough, false).entrySet()) {
-        if (!isSound(bucket.target(), object.getKey(), object.getValue())) {
-          mend(object.getKey(), object.getValue());
-        }
+      NavigableMap<String, Long> objects = new TreeMap<>();
+      descriptions.forEach(each -> objects.putAll(each.objectSizes()));
+      for (Map.Entry<String, Long> object : objects.tailMap(readThrough, false).entrySet()) {
+        readPaged(object.getKey(), object.getValue());
         readThrough = object.getKey();
         if (loop.nowNanos() - endNanos > 0) {
           return;
         }
       }
+      lastToRead = lastToRead > 0 ? lastToRead : state.archive().frontier();
+      for (Entry header : headers()) {
+        if (header.through() > readVersion && header.after() < lastToRead) {
+          readEpoch(header.object().name());
+          readVersion = header.through();
+          if (loop.nowNanos() - endNanos > 0) {
+            return;
+          }
+        }
+      }
       readThrough = "";
+      readVersion = 0;
+      lastToRead = 0;
       readingDueNanos = loop.nowNanos() + READING_PERIOD.toNanos();
     }
 
-    private boolean isSound(BlobStore store, String name, long sizeBytes) throws IOException {
-      ChangeFileRef file = changes.get(name);
-      if (file == null) {
-        return passage.isSound(store, name, sizeBytes);
+    private void readEpoch(String header) throws IOException {
+      Epoch epoch = mending.decoded(header, Epoch::decode).orElse(null);
+      if (epoch == null) {
+        giveUp(header);
+        return;
       }
-      try {
-        var _ = SoundPoints.attachedBy(file, contents(store, file));
-        return true;
-      } catch (FormatException _) {
-        return false;
+      for (ChangeFileRef file : epoch.filesWithin(start, epoch.through())) {
+        readChanges(file);
       }
     }
 
-    private void mend(String name, long sizeBytes) throws IOException {
-      if (!Copies.exists(bucket.source(), name, sizeBytes)
-          || !isSound(bucket.source(), name, sizeBytes)) {
+    private void readChanges(ChangeFileRef file) throws IOException {
+      Map<String, Long> attached = mending.changes(file).orElse(null);
+      if (attached == null) {
+        giveUp(file.name());
+        return;
+      }
+      for (Map.Entry<String, Long> object : attached.entrySet()) {
+        readPaged(object.getKey(), object.getValue());
+      }
+    }
+
+    private void readPaged(String name, long sizeBytes) throws IOException {
+      if (!mending.paged(name, sizeBytes)) {
+        giveUp(name);
+      }
+    }
+
+    private void giveUp(String name) {
+      if (ofLatest.contains(name)) {
         throw lackedByBoth(name);
       }
-      bucket.requireHeld(Set.of(BucketLayout.clusterOf(name)));
-      ChangeFileRef file = changes.get(name);
-      if (file == null) {
-        passage.copy(bucket.source(), name, sizeBytes, bucket.target(), name);
-      } else {
-        bucket.put(name, ByteBuffer.wrap(contents(bucket.source(), file)));
-      }
-      progress.note("Copied " + name + " again, since it was missing or damaged in the copy.");
+      progress.note("Neither bucket has a sound " + name + ", so some times cannot be restored.");
     }
 
     private static Unrestorable lackedByBoth(String name) {
       return new Unrestorable("neither bucket has a sound " + name + ".");
-    }
-
-    private static byte[] contents(BlobStore store, ChangeFileRef file) {
-      return Copies.await(store.get(file.name(), 0, file.sizeBytes(), Urgency.DURABILITY));
     }
   }
 }

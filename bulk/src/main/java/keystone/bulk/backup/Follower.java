@@ -331,9 +331,7 @@ public final class Follower implements AutoCloseable {
       }
       int doubts = standing.doubts();
       if (!offered.equals(copied) || doubtsAtCopy < doubts) {
-        base =
-            new CheckpointCopy(history, bucket(), workers(progress), progress)
-                .run(state, standing::based);
+        base = newCopy().run(state, standing::based);
         copied = offered;
         doubtsAtCopy = doubts;
       }
@@ -349,7 +347,7 @@ public final class Follower implements AutoCloseable {
         prunedFor = offered;
       }
       try {
-        audit.runIfDue(bucket());
+        audit.runIfDue(newCopy(), state);
       } catch (CopyAudit.Unrestorable e) {
         standing.doubt(String.valueOf(e.getMessage()));
         // At first the other lane gets its turn to fill a gap.
@@ -361,6 +359,10 @@ public final class Follower implements AutoCloseable {
       }
       hasFailedAudit = false;
       standing.settled(doubts);
+    }
+
+    private CheckpointCopy newCopy() {
+      return new CheckpointCopy(history, bucket(), workers(progress), progress);
     }
   }
 }

@@ -93,6 +93,9 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
               + sides
               + ".");
     }
+    if (checkpoint == null) {
+      history.requireOneHistory(owners.getLast(), time);
+    }
     if (checkpoint == null && !isLatest()) {
       history.requireStateAt(time, latest);
     }

@@ -45,6 +45,13 @@ final class RebuildCommand implements Callable<Integer> {
   @Option(names = "--check", description = "Only say what would be lost.")
   private boolean checkOnly;
 
+  @Option(
+      names = "--doubtful-edges",
+      paramLabel = "keep|drop",
+      description =
+          "For edges that a later cutoff expires, unless a lost write renewed them: bring them back without a time, or let them expire. If there are any, you must choose.")
+  private Rebuild.DoubtfulEdges doubtfulEdges = Rebuild.DoubtfulEdges.ASK;
+
   @Mixin private BlobOptions blob;
 
   @Override
@@ -65,7 +72,7 @@ final class RebuildCommand implements Callable<Integer> {
                       new HistoryClient(loop, network, target.directory(), () -> cluster),
                       blobs,
                       StoreSettings.withMemory(MEMORY_BYTES)));
-      Rebuild.Plan plan = Fibers.call(loop, rebuild::plan).orElse(null);
+      Rebuild.Plan plan = Fibers.call(loop, () -> rebuild.planWith(doubtfulEdges)).orElse(null);
       PrintWriter out = spec.commandLine().getOut();
       if (plan == null) {
         out.println("No partition is down.");
@@ -74,6 +81,9 @@ final class RebuildCommand implements Callable<Integer> {
       // First, since nothing can tell it again afterwards.
       report(plan, out);
       if (!checkOnly) {
+        plan.requireDecided();
+        session.run(
+            own -> new KeyedBuilds(own, plan.image()).beforeRebuild(plan.manifests().keySet()));
         CommandLease.confirmUploads(session, blobs, plan.objectNames());
         Fibers.call(
             loop,
@@ -81,7 +91,6 @@ final class RebuildCommand implements Callable<Integer> {
               rebuild.apply(plan);
               return true;
             });
-        session.run(own -> new KeyedBuilds(own, own.image()).afterRebuild(plan.image().catalog()));
       }
       out.println(checkOnly ? "Nothing was changed." : "The partitions are rebuilt.");
       return 0;
@@ -111,16 +120,18 @@ final class RebuildCommand implements Callable<Integer> {
           "  %s %s%s%n",
           catalog.labels().name(vertex.label()),
           ElementIds.of(vertex),
-          plan.keylessVertices().contains(vertex) ? " (no key, since its id was generated)" : "");
+          plan.keylessVertices().contains(vertex)
+              ? " (no key, since its id seems to be generated)"
+              : "");
     }
     if (plan.rescaledEdges() + plan.expiredEdges() > 0) {
       out.printf(
-          "A cutoff has been set since. %d edges get their times in its unit. %d more come back with a time before it, and only a restore to that time has them.%n",
+          "A cutoff has been set since. %d edges get their times in its unit. %d more have a time before it, and expire unless you pass --doubtful-edges keep.%n",
           plan.rescaledEdges(), plan.expiredEdges());
     }
     if (!plan.timelessEdges().isEmpty()) {
       out.printf(
-          "%d edges come back without a time, since a later cutoff would expire them by times that seem out of date. They do not expire until you give them one. They had these:%n",
+          "%d edges come back without a time, since a later cutoff would expire them by times that may be out of date. They do not expire until you give them one. They had these:%n",
           plan.timelessEdges().size());
     }
     for (Rebuild.TimelessEdge edge : plan.timelessEdges()) {

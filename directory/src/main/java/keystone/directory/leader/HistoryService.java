@@ -129,7 +129,8 @@ final class HistoryService {
         routes ? lostPartitions.get() : List.of(),
         routes ? state.cutoffs() : CutoffLog.EMPTY,
         state.followers(),
-        state.lineageSince(oldestUnwritten()));
+        state.lineageSince(oldestUnwritten()),
+        state.oldProxiesUntil());
   }
 
   /** An epoch that ends now is in doubt for as long as the archive has been held up (A16). */

@@ -57,6 +57,7 @@ public final class DirectoryState {
   private OwnerRecord ownerRecord;
   private long version;
   private long formerVersion;
+  private long oldProxiesUntil;
   private long clusterId;
   private long secret;
   private int level;
@@ -115,6 +116,14 @@ public final class DirectoryState {
   /** What the nodes and the live sessions support. */
   public List<ProcessLevels> levelSupport() {
     return LoggedLevels.of(nodes.all(), sessions);
+  }
+
+  /**
+   * No proxy from before level 4 has been live after this version (D3). It is only a bound, and
+   * members may differ in it.
+   */
+  public long oldProxiesUntil() {
+    return LoggedLevels.hasProxyBefore(Level.FOURTH, sessions) ? version : oldProxiesUntil;
   }
 
   public NodeTable nodes() {
@@ -345,6 +354,7 @@ public final class DirectoryState {
         }
       }
       case Command.ExpireSession(long session) -> {
+        oldProxiesUntil = oldProxiesUntil();
         sessions.expire(session);
         catalog.edit(editor -> editor.openAll(session));
       }
@@ -508,6 +518,9 @@ public final class DirectoryState {
       cutoffs.write(out);
       out.writeVarLong(placements.movesCompleted);
     }
+    if (out.has(Level.FOURTH)) {
+      out.writeVarLong(oldProxiesUntil);
+    }
     return new CapturedState(image, beforeCatalogs, history.copyOfCatalogs(), out.toArray());
   }
 
@@ -562,7 +575,7 @@ public final class DirectoryState {
       state.cutoffs = CutoffLog.read(in);
       state.placements.movesCompleted = in.readVarLong();
     }
-
+    state.oldProxiesUntil = in.has(Level.FOURTH) ? in.readVarLong() : state.version;
     return state;
   }
 }

@@ -2,6 +2,7 @@ package keystone.directory.state;
 
 import java.util.List;
 import java.util.stream.Stream;
+import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.NodeInfo;
@@ -19,6 +20,13 @@ final class LoggedLevels {
                 .map(node -> new ProcessLevels("the node " + node.name(), node.levels())),
             sessions.current().stream().filter(Session::isLive).map(LoggedLevels::of))
         .toList();
+  }
+
+  /** Whether a proxy is live whose build is from before a level. */
+  static boolean hasProxyBefore(Level level, SessionTable sessions) {
+    return sessions.current().stream()
+        .anyMatch(
+            each -> each.isLive() && each.asProxy() != null && !level.isIn(each.levels().newest()));
   }
 
   private static ProcessLevels of(Session session) {

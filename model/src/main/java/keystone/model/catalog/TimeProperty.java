@@ -173,6 +173,22 @@ public record TimeProperty(
         .anyMatch(kind -> before.isLeapTo(kind, cutoff(kind)));
   }
 
+  /** Itself, once the clock of its running retention has reached that of a later state. */
+  public TimeProperty runOnTo(TimeProperty later) {
+    return retention == null || retention.isStopped() || later.retention == null
+        ? this
+        : with(
+            retention,
+            cutoffs.raisedTo(
+                retention.movedAt(later.retention.clockSeconds()).expiry(type, property), 0));
+  }
+
+  /** Whether a cutoff differs from an earlier state's. */
+  public boolean hasMovedFrom(TimeProperty earlier) {
+    return Stream.of(TimeKind.INTEGER, TimeKind.DATETIME)
+        .anyMatch(kind -> !earlier.cutoff(kind).equals(cutoff(kind)));
+  }
+
   /** Whether it has a retention, or anything has expired. */
   public boolean expires() {
     return retention != null || cutoffs.current() != null;

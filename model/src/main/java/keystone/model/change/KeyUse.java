@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,20 @@ public record KeyUse(
   public record Build(int id, String name) {
     public static Build of(Unique constraint) {
       return new Build(constraint.firstId(), constraint.name());
+    }
+
+    /** The unfinished ones that new ids would part from their keys, as they do at level 3. */
+    public static List<Build> partedByNewIds(Catalog catalog, int level) {
+      return Level.THIRD.isIn(level) && !Level.FOURTH.isIn(level)
+          ? catalog.declaredUniques().stream()
+              .filter(each -> !each.hasHeld())
+              .map(Build::of)
+              .toList()
+          : List.of();
+    }
+
+    public Change revoking(long stampMillis) {
+      return new Change.PutVertex(revocation(), at(stampMillis).row());
     }
 
     /** Stands for every key that this build was declared under. */

@@ -31,17 +31,24 @@ final class EdgeMending {
 
   private final LostPartitions lost;
   private final StoredRows stored;
+  private final ReleasedKeys releasedKeys;
   private final Map<Long, Change.EdgeChange> unflushed = new LinkedHashMap<>();
   private final List<VertexId> bareVertices = new ArrayList<>();
   private long mended;
 
-  EdgeMending(LostPartitions lost, StoredRows stored) {
+  /** That of the commit which is being followed. */
+  private long version;
+
+  EdgeMending(LostPartitions lost, StoredRows stored, ReleasedKeys releasedKeys) {
     this.lost = lost;
     this.stored = stored;
+    this.releasedKeys = releasedKeys;
   }
 
   /** Takes each of the other partitions' commits in order. */
   void follow(ChangeFile.Part part) {
+    version = part.version();
+    releasedKeys.follow(part);
     for (Change change : part.changes()) {
       switch (change) {
         case Change.EdgeChange half -> mirror(half);
@@ -85,6 +92,7 @@ final class EdgeMending {
     if (!lost.hold(lostEnd)) {
       return;
     }
+    releasedKeys.need(lostEnd, version);
     Direction back = half.direction() == Direction.OUT ? Direction.IN : Direction.OUT;
     PropertyMap row = half.row();
     unflushed.compute(
@@ -104,8 +112,20 @@ final class EdgeMending {
     }
   }
 
-  /** Call it once more after the last commit. */
-  void flush() {
+  /** Call it after the last commit, which may have shown that an earlier vertex has a key. */
+  void finish() {
+    List<Change> keyed =
+        bareVertices.stream()
+            .filter(vertex -> releasedKeys.mayBeGenerated(vertex) && releasedKeys.isInIdOf(vertex))
+            .<Change>map(vertex -> new Change.PutVertex(vertex, PropertyMap.EMPTY))
+            .toList();
+    if (!keyed.isEmpty()) {
+      lost.commit(Origin.TAIL, keyed);
+    }
+    flush();
+  }
+
+  private void flush() {
     mended += unflushed.size();
     List<Change> changes = new ArrayList<>();
     for (VertexId vertex : absentEnds()) {

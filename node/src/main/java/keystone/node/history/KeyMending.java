@@ -77,6 +77,13 @@ final class KeyMending {
     flush();
   }
 
+  /** Frees the keys of those builds whose revocations belong here (W30). */
+  void revoke(List<KeyUse.Build> builds) {
+    builds.stream()
+        .filter(build -> lost.hold(build.revocation()))
+        .forEach(build -> add(build.revoking(nowMillis)));
+  }
+
   /** Takes each of the other partitions' commits in order. */
   void follow(ChangeFile.Part part) {
     if (share == null || share.partition != part.partition() || !share.id.equals(part.id())) {

@@ -16,6 +16,7 @@ import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
+import keystone.model.change.KeyUse;
 import keystone.model.io.ByteWriter;
 import keystone.node.history.RowFitting.Origin;
 import keystone.runtime.Fiber;
@@ -58,6 +59,17 @@ public final class Rebuild {
   private ClusterImage image = ClusterImage.EMPTY;
 
   /**
+   * What becomes of the edges that a later cutoff expires, unless a lost write renewed them (Q8).
+   */
+  public enum DoubtfulEdges {
+    /** A plan that has any cannot be applied. */
+    ASK,
+    /** They come back without a time. */
+    KEEP,
+    DROP
+  }
+
+  /**
    * What a rebuild brings back, and what it cannot.
    *
    * @param point the last that the archive has of the partitions
@@ -66,7 +78,7 @@ public final class Rebuild {
    * @param keylessVertices those of them whose ids were generated, and so hold no key
    * @param rescaledEdges those whose times it has put in the unit of a later cutoff
    * @param timelessEdges those that it has saved from such a cutoff by removing their times
-   * @param expiredEdges those that such a cutoff seems to be meant for
+   * @param expiredEdges those that such a cutoff may or may not be meant for, and that it expires
    */
   public record Plan(
       RestorePoint point,
@@ -77,7 +89,18 @@ public final class Rebuild {
       Set<VertexId> keylessVertices,
       long rescaledEdges,
       List<TimelessEdge> timelessEdges,
-      long expiredEdges) {
+      long expiredEdges,
+      DoubtfulEdges choice) {
+    /** Throws if it would drop edges that the operator has not given up. */
+    public void requireDecided() {
+      if (choice == DoubtfulEdges.ASK && expiredEdges > 0) {
+        throw new KeystoneException(
+            ErrorCode.ARGUMENT,
+            "a cutoff that was set since expires %d edges by their archived times, and nothing shows whether the lost writes had renewed them. Pass --doubtful-edges keep to bring them back without a time, or --doubtful-edges drop. Nothing was changed"
+                .formatted(expiredEdges));
+      }
+    }
+
     /** Those that must be confirmed (B7) before it is applied. */
     public List<String> objectNames() {
       return manifests.values().stream()
@@ -106,8 +129,13 @@ public final class Rebuild {
     this.settings = settings;
   }
 
-  /** Makes the partitions' objects. It is empty if no partition is down. */
+  /** As the next, before the operator has been asked. */
   public Optional<Plan> plan() {
+    return planWith(DoubtfulEdges.ASK);
+  }
+
+  /** Makes the partitions' objects. It is empty if no partition is down. */
+  public Optional<Plan> planWith(DoubtfulEdges choice) {
     List<Placement> lost = lostIn(look());
     if (lost.isEmpty()) {
       return Optional.empty();
@@ -130,8 +158,10 @@ public final class Rebuild {
             point, blobs, List.of(loop), settings, now.lost()::contains, this::newPrefix, _ -> {});
     Map<Integer, Manifest> archived =
         now.lost().stream().collect(Collectors.toMap(id -> id, replayed::get));
-    RowFitting fitting = new RowFitting(point.catalog(), image.catalog(), now.nextId());
-    RescaledTimes times = new RescaledTimes(point.catalog(), image.catalog());
+    ReleasedKeys releasedKeys = new ReleasedKeys(point.catalog(), image.catalog(), now.nextId());
+    RowFitting fitting = new RowFitting(point.catalog(), image.catalog(), releasedKeys);
+    RescaledTimes times =
+        new RescaledTimes(point.catalog(), image.catalog(), choice == DoubtfulEdges.KEEP);
     LostPartitions partitions =
         new LostPartitions(
             new Store(blobs, settings, loop),
@@ -145,12 +175,13 @@ public final class Rebuild {
     StoredRows stored = new StoredRows(blobs, loop);
     new RekeyedLabels(fitting).empty(partitions, archived, stored);
     times.find(partitions, archived, stored);
-    EdgeMending mending = new EdgeMending(partitions, stored);
+    EdgeMending mending = new EdgeMending(partitions, stored, releasedKeys);
     KeyMending keys =
         new KeyMending(
             partitions,
             Math.max(loop.epochMillis(), SECONDS.toMillis(now.time().membersSeconds())));
     keys.restore(now.state().unarchivedKeys(), point.version());
+    keys.revoke(partedBuilds(image));
     Consumer<ChangeFile.Part> follow = mending::follow;
     List<Placement> others =
         image.placements().stream().filter(each -> !now.lost().contains(each.partition())).toList();
@@ -160,7 +191,7 @@ public final class Rebuild {
         (file, bytes) ->
             ChangeFile.read(
                 file, bytes, _ -> true, follow.andThen(keys::follow).andThen(times::follow)));
-    mending.flush();
+    mending.finish();
     times.rescale(partitions);
     keys.finish();
     Map<Integer, Manifest> manifests = partitions.finish();
@@ -183,11 +214,16 @@ public final class Rebuild {
                 .collect(Collectors.toSet()),
             times.rescaledEdges(),
             times.timelessEdges(),
-            times.expiredEdges()));
+            times.expiredEdges(),
+            choice));
   }
 
-  /** Opens the partitions. The plan's objects must have been confirmed (B7). */
+  /**
+   * Opens the partitions. The plan's objects must have been confirmed (B7), and the other
+   * partitions must have their revocations (W30).
+   */
   public void apply(Plan plan) {
+    plan.requireDecided();
     List<RebuiltCopy.Taken> copies =
         plan.manifests.entrySet().stream()
             .map(entry -> give(plan.image.placement(entry.getKey()), entry.getValue()))
@@ -201,6 +237,11 @@ public final class Rebuild {
     while (passed < manifestVersion) {
       passed = Fiber.await(directory.apply(new HistoryCommand.Pass())).version();
     }
+    var _ = look();
+    if (!partedBuilds(plan.image).containsAll(partedBuilds(image))) {
+      throw new KeystoneException(
+          ErrorCode.UNAVAILABLE, "a constraint has been declared meanwhile. Run it again");
+    }
     HistoryCommand reinstate =
         new HistoryCommand.Reinstate(copies, plan.point.catalog().uniques(), plan.point.version());
     var _ = log(reinstate);
@@ -209,6 +250,10 @@ public final class Rebuild {
         .allMatch(taken -> image.placement(taken.partition()).inSync().contains(taken.copy()))) {
       throw changed();
     }
+  }
+
+  private static List<KeyUse.Build> partedBuilds(ClusterImage image) {
+    return KeyUse.Build.partedByNewIds(image.catalog(), image.level());
   }
 
   private HistoryState log(HistoryCommand command) {

@@ -32,15 +32,16 @@ import keystone.wire.history.ChangeFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The types whose cutoff has leapt since the archive's last version. It was judged by times that
- * may be lost (E5), and an edge that a rebuild brought back with an earlier one would expire at
- * once. So it gets the same time in the cutoff's unit, or else none (Q8). Its methods block the
- * calling fiber.
+ * The types whose cutoff someone has moved since the archive's last version. It was meant for times
+ * that may be lost (E5), and an edge that a rebuild brought back with an earlier one would expire
+ * at once. So it gets the same time in the cutoff's unit, or none, or else the operator decides
+ * (Q8). Its methods block the calling fiber.
  */
 final class RescaledTimes {
   private static final int VERTICES_A_COMMIT = 10_000;
   private static final ReadSpec EDGES = ReadSpec.Expand.ofAll(Projection.EVERYTHING);
 
+  private final boolean keepsDoubtful;
   private final Map<Integer, Leap> leaps = new HashMap<>();
   private final Set<VertexId> suspects = new LinkedHashSet<>();
 
@@ -54,7 +55,13 @@ final class RescaledTimes {
   private long rescaledEdges;
   private long expiredEdges;
 
-  private record Leap(@Nullable TimeProperty archived, TimeProperty today) {
+  /**
+   * A move of a cutoff.
+   *
+   * @param archived as it would be if nobody had changed it
+   * @param mayChangeScale as in E5. If not, an edge's old time is no sign that it was renewed
+   */
+  private record Leap(@Nullable TimeProperty archived, TimeProperty today, boolean mayChangeScale) {
     boolean expires(PropertyMap row) {
       Object time = row.get(today.property());
       return today.hasExpired(time) && (archived == null || !archived.hasExpired(time));
@@ -77,7 +84,7 @@ final class RescaledTimes {
 
     /** The row with its time in the cutoff's unit, or null if it would have expired even so. */
     @Nullable PropertyMap rescaled(PropertyMap row) {
-      if (!(row.get(today.property()) instanceof Number time)) {
+      if (!mayChangeScale || !(row.get(today.property()) instanceof Number time)) {
         return null;
       }
       NumberCutoff cutoff = numberCutoff();
@@ -94,11 +101,14 @@ final class RescaledTimes {
     }
   }
 
-  RescaledTimes(Catalog archived, Catalog today) {
+  RescaledTimes(Catalog archived, Catalog today, boolean keepsDoubtful) {
+    this.keepsDoubtful = keepsDoubtful;
     for (TimeProperty time : today.timeProperties()) {
       TimeProperty earlier = archived.time(time.type());
       if (time.hasLeaptFrom(earlier)) {
-        leaps.put(time.type(), new Leap(earlier, time));
+        leaps.put(time.type(), new Leap(earlier, time, true));
+      } else if (earlier != null && time.hasMovedFrom(earlier.runOnTo(time))) {
+        leaps.put(time.type(), new Leap(earlier.runOnTo(time), time, false));
       }
     }
   }
@@ -189,7 +199,9 @@ final class RescaledTimes {
       rescaledEdges += edges;
       return rescaled;
     }
-    if (!leap.isOffScale(old) && !renewedTypes.contains(half.type())) {
+    boolean isInDoubt =
+        !leap.mayChangeScale || (!leap.isOffScale(old) && !renewedTypes.contains(half.type()));
+    if (isInDoubt && !keepsDoubtful) {
       expiredEdges += edges;
       return null;
     }

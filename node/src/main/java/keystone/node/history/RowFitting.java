@@ -31,15 +31,14 @@ final class RowFitting {
 
   private final Catalog archived;
   private final Catalog today;
-  private final long nextId;
+  private final ReleasedKeys releasedKeys;
   private final Set<Integer> marks;
   private final Map<Integer, Integer> copiedKeys = new HashMap<>();
 
-  /** Takes a number above every id that has been given out. */
-  RowFitting(Catalog archived, Catalog today, long nextId) {
+  RowFitting(Catalog archived, Catalog today, ReleasedKeys releasedKeys) {
     this.archived = archived;
     this.today = today;
-    this.nextId = nextId;
+    this.releasedKeys = releasedKeys;
     marks =
         LabelMarks.all(archived.labels(), archived.properties()).stream()
             .filter(mark ->
@@ -85,10 +84,7 @@ final class RowFitting {
     return switch (LabelIdentity.of(vertex.label(), today)) {
       case Generated _ -> false;
       case Keyed _, Releasing _ -> true;
-      case Released _ ->
-          vertex.text() != null
-              || vertex.key() < FormerKey.FIRST_GENERATED
-              || vertex.key() - FormerKey.FIRST_GENERATED >= nextId;
+      case Released _ -> releasedKeys.isInIdOf(vertex);
     };
   }
 

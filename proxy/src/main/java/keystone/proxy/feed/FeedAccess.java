@@ -99,6 +99,8 @@ public record FeedAccess(
   void requireInHistory(Cursor cursor, HistoryReply now) {
     boolean isEvents = cursor.isSealed() || cursor.anchor() instanceof Anchor.InEpoch;
     if ((isEvents && cursor.key().version() > now.state().archive().frontier())
+        || (cursor.anchor() instanceof Anchor.None
+            && cursor.key().version() > now.oldProxiesUntil())
         || (cursor.anchor() instanceof Anchor.Before(Mark later) && !includes(later, now))) {
       throw Cursor.ofOtherHistory();
     }

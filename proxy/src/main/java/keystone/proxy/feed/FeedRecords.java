@@ -126,21 +126,12 @@ final class FeedRecords implements AutoCloseable {
     if (start.key().version() > after && !isOfFirstLevel() && !start.isSealed()) {
       throw Cursor.unknown();
     }
+    if (start.key().version() > after && start.anchor() instanceof Anchor.None) {
+      requireEventIn(epoch);
+    }
     ShardRange read = isOfAllPartitions() ? shard.whole() : shard;
     FeedRange wanted = new FeedRange(start.key(), read.first(), read.last());
-    merge =
-        new EpochMerge(
-            epoch.files().stream()
-                .filter(file -> file.overlaps(after, through) && wanted.sharesAPartitionWith(file))
-                .map(file -> file.within(after, through))
-                .toList(),
-            archive,
-            wanted,
-            memory.windowBytes(),
-            bytes -> {
-              access.checkpoint().run();
-              memory.hold(bytes);
-            });
+    merge = mergeOf(epoch, wanted);
     // A header of release 0.3.0 has only its catalog's sample.
     cutoffs =
         epoch.catalog() instanceof CatalogUpdate.Whole(Catalog sample)
@@ -156,5 +147,39 @@ final class FeedRecords implements AutoCloseable {
         expiries.add(expiry);
       }
     }
+  }
+
+  /** All that ties an event's cursor of release 0.4.0 to a history is that event's record (D3). */
+  private void requireEventIn(Epoch epoch) {
+    FeedKey key = start.key();
+    if (key.kind() == FeedKey.Kind.EXPIRY) {
+      return;
+    }
+    FeedKey before = new FeedKey(key.version(), key.transaction(), key.kind(), key.order() - 1);
+    ShardRange all = shard.whole();
+    EpochMerge records = mergeOf(epoch, new FeedRange(before, all.first(), all.last()));
+    FeedRecord found = memory.nextOf(records);
+    if (found != null && found.key().isBefore(key)) {
+      // That was its transaction's origin.
+      found = memory.nextOf(records);
+    }
+    if (found == null || !found.key().equals(key)) {
+      throw Cursor.ofOtherHistory();
+    }
+  }
+
+  private EpochMerge mergeOf(Epoch epoch, FeedRange wanted) {
+    return new EpochMerge(
+        epoch.files().stream()
+            .filter(file -> file.overlaps(after, through) && wanted.sharesAPartitionWith(file))
+            .map(file -> file.within(after, through))
+            .toList(),
+        archive,
+        wanted,
+        memory.windowBytes(),
+        bytes -> {
+          access.checkpoint().run();
+          memory.hold(bytes);
+        });
   }
 }

@@ -1,8 +1,8 @@
 package keystone.proxy.records;
 
 import java.util.Optional;
+import java.util.Set;
 import keystone.model.PropertyMap;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.change.KeyUse;
 import keystone.model.io.Level;
@@ -54,14 +54,12 @@ public record KeyedBuilds(Transactor transactor, ClusterImage cluster) {
 
   /**
    * Below level 4 a rebuild's new ids part the unfinished builds from their keys, so those are
-   * freed. Takes the catalog from before it.
+   * freed first. The rebuild itself stores the revocations that belong in the lost partitions.
    */
-  public void afterRebuild(Catalog before) {
-    if (cluster.has(Level.THIRD) && !cluster.has(Level.FOURTH)) {
-      before.declaredUniques().stream()
-          .filter(constraint -> !constraint.hasHeld())
-          .forEach(constraint -> revoke(KeyUse.Build.of(constraint), transactor));
-    }
+  public void beforeRebuild(Set<Integer> lost) {
+    KeyUse.Build.partedByNewIds(cluster.catalog(), cluster.level()).stream()
+        .filter(build -> !lost.contains(build.revocation().partition(cluster.partitionCount())))
+        .forEach(build -> revoke(build, transactor));
   }
 
   private static void write(boolean hasHeld, KeyUse.Build build, PropertyMap row, Graph graph) {

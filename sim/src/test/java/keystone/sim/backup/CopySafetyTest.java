@@ -1,5 +1,6 @@
 package keystone.sim.backup;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -7,7 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import keystone.blob.BlobInfo;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
@@ -33,7 +36,15 @@ final class CopySafetyTest {
   private final MemoryBlobStore copy = new MemoryBlobStore(Runnable::run);
 
   @ParameterizedTest
-  @CsvSource({".seg,true", ".seg,false", "/changes/,true", "/changes/,false", "/epochs/,false"})
+  @CsvSource({
+    ".seg,true",
+    ".seg,false",
+    "/changes/,true",
+    "/changes/,false",
+    "/epochs/,false",
+    "/epochs/,true",
+    "/checkpoints/,true"
+  })
   void whatIsDamagedOrDeletedFailsTheCheckUntilTheFollowerHasMendedIt(String kind, boolean damage) {
     Site site = newSite(Level.FOURTH);
     write(site, 1);
@@ -63,6 +74,51 @@ final class CopySafetyTest {
 
     assertThat(check()).isEqualTo(latest);
     assertThat(site.followers().getFirst().restorable()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ".seg,true",
+    ".seg,false",
+    "/changes/,true",
+    "/epochs/,true",
+    "/epochs/,false",
+    "/checkpoints/,true",
+    "/checkpoints/,false"
+  })
+  void whatOnlyEarlierTimesNeedIsMendedToo(String kind, boolean damage) {
+    Site site = newSite(Level.FOURTH);
+    write(site, 1);
+    site.renewHistory();
+    site.follow(copy);
+    write(site, 1);
+    site.follow(copy);
+    Map<BlobInfo, byte[]> victims =
+        copy.list("").join().stream()
+            .filter(object -> object.name().contains(kind))
+            .collect(toMap(object -> object, object -> Stored.contents(copy, object)));
+    site.run("MATCH (p:Person) SET p.seen = true");
+    site.run("CALL keystone.checkpoint('later')");
+    write(site, 1);
+    site.follow(copy);
+
+    assertThat(victims).isNotEmpty();
+    victims.keySet().forEach(damage ? this::damage : object -> copy.delete(object.name()).join());
+    Follower follower = site.newFollower(site.bucket, copy, Progress.SILENT);
+    run(follower::start);
+    site.until(() -> {
+      estate.runFor(Duration.ofSeconds(30));
+      run(follower::catchUp);
+      return victims.entrySet().stream()
+          .allMatch(victim -> has(victim.getKey(), victim.getValue()));
+    });
+
+    assertThat(site.followers().getFirst().restorable()).isTrue();
+  }
+
+  private boolean has(BlobInfo object, byte[] contents) {
+    return copy.names().contains(object.name())
+        && Arrays.equals(Stored.contents(copy, object), contents);
   }
 
   /** It does not wait for an audit. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +53,8 @@ import keystone.node.history.Rebuild;
 import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.node.upkeep.ErasurePoll;
+import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
 import keystone.proxy.upkeep.LastLabelExpiry;
 import keystone.runtime.Fiber;
 import keystone.sim.Scenario;
@@ -174,6 +177,27 @@ final class Site {
         Fiber.submit(proxy.process(), () -> proxy.run(statement, Map.of()));
     until(rows::isDone);
     return rows.join();
+  }
+
+  /** Every call has the same idempotency key. */
+  CompletableFuture<Boolean> startKeyed(String statement) {
+    Statements proxy = proxies.getFirst();
+    TransactionOptions options =
+        new TransactionOptions(
+            false, TransactionOptions.DEFAULT_TIMEOUT, Map.of("idempotencyKey", "k"));
+    return Fiber.submit(
+        proxy.process(),
+        () -> {
+          try (Transaction transaction = proxy.database().begin(options)) {
+            transaction.runAndCommit(transaction.prepare(statement), new HashMap<>(), _ -> {});
+            return true;
+          }
+        });
+  }
+
+  /** Restarts every machine with this build, and leaves the level. */
+  void upgrade() {
+    cluster.machines().forEach(machine -> machine.restartAs(Levels.OF_THIS_BUILD));
   }
 
   List<String> objectsInUse() {

@@ -109,7 +109,7 @@ final class RebuildCatalogTest extends RebuildFixture {
     loseTail("MATCH ()-[e:E]->() SET e.ts = e.ts * " + factor, "CALL keystone." + call);
 
     Rebuild rebuild = newRebuild();
-    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
+    Rebuild.Plan plan = await(() -> rebuild.planWith(Rebuild.DoubtfulEdges.DROP)).orElseThrow();
     apply(rebuild, plan);
 
     assertThat(edges()).isEqualTo(live);

@@ -1,5 +1,6 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -8,6 +9,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.UniqueEntries;
+import keystone.model.change.KeyUse;
+import keystone.node.history.Rebuild;
 import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.records.KeyedBuilds;
 import keystone.proxy.system.Administration;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No rebuild takes back a command, so none may forget its idempotency key either (Q6). */
 final class RebuiltCommandKeysTest extends RebuildFixture {
@@ -57,16 +61,18 @@ final class RebuiltCommandKeysTest extends RebuildFixture {
 
   @Test
   void soDoesOneThatIsDroppedAfterARebuild() {
-    failAcrossARebuild();
+    failAcrossARebuild(false);
   }
 
-  @Test
+  /** The command may die as soon as the partitions are open. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Tag("third-level")
-  void beforeTheUpgradeToo() {
-    failAcrossARebuild();
+  void beforeTheUpgradeToo(boolean losesRevocation) {
+    failAcrossARebuild(losesRevocation);
   }
 
-  private void failAcrossARebuild() {
+  private void failAcrossARebuild(boolean losesRevocation) {
     run("UNWIND range(0, 99) AS i CREATE (:B {p0: i})");
     simulation.runFor(Duration.ofSeconds(5));
     isLost =
@@ -79,14 +85,22 @@ final class RebuiltCommandKeysTest extends RebuildFixture {
         .isEqualTo("OUTCOME_UNKNOWN");
     simulation.runFor(Duration.ofSeconds(5));
     Catalog before = administer(Administration::catalog);
-    assertThat(before.unique("c0")).isNotNull();
+    int home =
+        KeyUse.Build.of(requireNonNull(before.unique("c0"))).revocation().partition(PARTITIONS);
 
-    loseDisks(victims);
-    rebuild();
+    loseDisks(
+        IntStream.range(0, PARTITIONS)
+            .mapToObj(this::holdersOf)
+            .filter(holders -> holders.equals(holdersOf(home)) == losesRevocation)
+            .findFirst()
+            .orElseThrow());
+    Rebuild rebuild = newRebuild();
+    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
     administer(own -> {
-      new KeyedBuilds(own, own.image()).afterRebuild(before);
+      new KeyedBuilds(own, plan.image()).beforeRebuild(plan.manifests().keySet());
       return true;
     });
+    apply(rebuild, plan);
     run("DROP CONSTRAINT c0");
 
     assertThat(runKeyed(0, "CREATE (:Again)")).isEqualTo("ok");

@@ -1,17 +1,25 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import keystone.model.VertexId;
+import keystone.model.catalog.FormerKey;
 import keystone.model.catalog.LabelIdentity;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.node.history.Rebuild;
+import keystone.node.history.Rebuild.DoubtfulEdges;
 import keystone.wire.history.ShardOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a rebuild brings back keeps its keys and its edges, whatever the catalog has become. */
 final class RebuiltRowsTest extends RebuildFixture {
@@ -35,6 +43,35 @@ final class RebuiltRowsTest extends RebuildFixture {
     assertThat(keptOf(used)).hasSizeGreaterThanOrEqualTo(plan.bareVertices().size());
     run("CALL db.awaitIndexes()");
     assertThat(run("SHOW CONSTRAINTS YIELD name RETURN name")).contains("k");
+  }
+
+  /** With edges from after the release, only the vertices' own entries tell. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoThoseWhoseKeysLookLikeGeneratedIds(boolean edgesComeLater) {
+    String key = FormerKey.FIRST_GENERATED + " + a.id";
+    archive(KEY);
+    inTail(
+        edgesComeLater ? "MATCH (a:A) CREATE (:B {id: %s})".formatted(key) : using(key), RELEASE);
+    run("MATCH (a:A), (b:B {id: %s}) MERGE (a)-[:USED]->(b)".formatted(key));
+    Set<Object> used = rows(USED);
+    Unique successor = requireNonNull(observer.image().catalog().unique("k"));
+
+    Rebuild.Plan plan = loseAndRebuild();
+
+    List<VertexId> told =
+        plan.bareVertices().stream()
+            .filter(vertex ->
+                !edgesComeLater
+                    || !plan.manifests()
+                        .containsKey(
+                            requireNonNull(UniqueEntries.of(successor, List.of(vertex.key())))
+                                .partition(PARTITIONS)))
+            .toList();
+    assertThat(told).isNotEmpty();
+    assertThat(run("MATCH (b:B) WHERE b.id IS NOT NULL RETURN b.id"))
+        .containsAll(told.stream().map(VertexId::keyValue).toList());
+    assertThat(rows(USED.replace("RETURN", "WHERE b.id IS NOT NULL RETURN"))).isSubsetOf(used);
   }
 
   @Test
@@ -131,9 +168,42 @@ final class RebuiltRowsTest extends RebuildFixture {
     inTail("CALL keystone.expireBefore('T', 'at', 1600000000)");
     Set<Object> live = rows(TIMES);
 
-    assertThat(loseAndRebuild().expiredEdges()).isPositive();
+    assertThat(loseAndRebuild(DoubtfulEdges.DROP).expiredEdges()).isPositive();
 
     assertThat(rows(TIMES)).isEqualTo(live);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noEdgeThatMayHaveBeenRenewedExpiresUnasked(boolean hadCutoff) {
+    archive("MATCH (a:A) CREATE (a)-[:T {at: 1500000000}]->(a)");
+    if (hadCutoff) {
+      archive("CALL keystone.expireBefore('T', 'at', 1400000000)");
+    }
+    inTail(
+        "MATCH ()-[e:T]->() SET e.at = 1700000000",
+        "CALL keystone.expireBefore('T', 'at', 1600000000)");
+    Set<Object> edges = rows("MATCH ()-[e:T]->() RETURN id(e)");
+
+    assertThatThrownBy(this::loseAndRebuild).hasMessageContaining("--doubtful-edges keep");
+
+    assertThat(rebuild(DoubtfulEdges.KEEP).timelessEdges()).isNotEmpty();
+    assertThat(rows("MATCH (a:A) WITH a MATCH (a)-[e:T]->() RETURN id(e)")).isEqualTo(edges);
+    assertThat(rows("MATCH (a:A) WITH a MATCH (a)<-[e:T]-() RETURN id(e)")).isEqualTo(edges);
+  }
+
+  @Test
+  void aRetentionThatOnlyRunsOnLeavesNoDoubt() {
+    archive(
+        "CALL keystone.setRetention('T', 'at', duration('PT20S'), 'milliseconds')",
+        "MATCH (a:A) CREATE (a)-[:T {at: timestamp()}]->(a)");
+    inTail();
+    simulation.runFor(Duration.ofSeconds(40));
+    assertThat(rows(TIMES)).isEmpty();
+
+    loseAndRebuild();
+
+    assertThat(rows(TIMES)).isEmpty();
   }
 
   /** Edges among the lost partitions go, but none may lead to a vertex with another key. */
@@ -167,10 +237,18 @@ final class RebuiltRowsTest extends RebuildFixture {
   }
 
   private Rebuild.Plan loseAndRebuild() {
+    return loseAndRebuild(DoubtfulEdges.ASK);
+  }
+
+  private Rebuild.Plan loseAndRebuild(DoubtfulEdges choice) {
     loseDisks(victims);
     isLost = (_, _) -> false;
+    return rebuild(choice);
+  }
+
+  private Rebuild.Plan rebuild(DoubtfulEdges choice) {
     Rebuild rebuild = newRebuild();
-    Rebuild.Plan plan = await(rebuild::plan).orElseThrow();
+    Rebuild.Plan plan = await(() -> rebuild.planWith(choice)).orElseThrow();
     apply(rebuild, plan);
     return plan;
   }

@@ -31,6 +31,7 @@ import keystone.store.manifest.BucketLayout;
 import keystone.wire.history.Dating;
 import keystone.wire.history.Epoch;
 import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
 import keystone.wire.history.Lineage;
 
 /** The history that a bucket holds, read with no cluster's help. Call it on a fiber. */
@@ -207,8 +208,17 @@ public final class StoredHistory {
     timeline(point.layout().clusterId(), time).requireStateAt(time, point);
   }
 
+  /** Throws if the cluster may have given up what {@link #at} gives for that time (K20). */
+  public void requireOneHistory(long cluster, Instant time) {
+    timeline(cluster, time).requireOneHistory(time);
+  }
+
   private Timeline timeline(long cluster, Instant time) {
-    return new Timeline(points(cluster)).surviving(time, this::lineageOf);
+    Forks forks =
+        new Forks(
+            epochsOf(cluster).reversed(),
+            epoch -> ifReadable(epoch.object(), Epoch::decode).map(Epoch::previous).orElse(""));
+    return Timeline.surviving(points(cluster), time, this::lineageOf, forks);
   }
 
   private Lineage lineageOf(Entry point) {
@@ -258,11 +268,18 @@ public final class StoredHistory {
 
   /** A header that is not logged may be from before the cluster was put back (K20). */
   private boolean mayBeOwn(Entry epoch, HistoryReply now) {
-    long frontier = now.state().archive().frontier();
-    return epoch.through() < frontier
-        || (epoch.after() <= frontier
-            && epoch.through() <= now.version()
-            && !now.lineage().hadPartedFrom(lineageOf(epoch), epoch.through()));
+    HistoryState.Archive logged = now.state().archive();
+    if (epoch.through() < logged.frontier() || epoch.object().name().equals(logged.header())) {
+      return true;
+    }
+    if (epoch.after() > logged.frontier() || epoch.through() > now.version()) {
+      return false;
+    }
+    Lineage lineage = lineageOf(epoch);
+    // After a rebuild the directory has no header's name.
+    return lineage.equals(Lineage.UNKNOWN)
+        ? logged.header().isEmpty() && epoch.through() == logged.frontier()
+        : !now.lineage().hadPartedFrom(lineage, epoch.through());
   }
 
   /** What was wrong with the descriptions that {@link #at} did without. */

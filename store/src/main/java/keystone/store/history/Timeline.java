@@ -20,20 +20,26 @@ import keystone.wire.history.Lineage;
  * What the names in a bucket prove of one cluster's state at a time (A14, A16).
  *
  * @param points its checkpoints, and the ends of the epochs that follow one, in order
+ * @param rivals for a point that may have been given up, the epoch that may have taken its place
  */
-record Timeline(List<Entry> points) {
+record Timeline(List<Entry> points, Map<Entry, Entry> rivals) {
   /**
    * Leaves out the points that the cluster had given up by a time (K20). It has then dated a later
    * point at a version that is no later, and in another history.
    *
    * @param lineages reads a point's
+   * @param forks judges the epochs that have none
    */
-  Timeline surviving(Instant time, Function<Entry, Lineage> lineages) {
+  static Timeline surviving(
+      List<Entry> points, Instant time, Function<Entry, Lineage> lineages, Forks forks) {
     Set<Entry> givenUp = new HashSet<>();
+    Map<Entry, Entry> rivals = new HashMap<>();
+    Forks.Verdict verdict = Forks.Verdict.KEPT;
     Map<Entry, Lineage> read = new HashMap<>();
     List<Entry> byVersion = new ArrayList<>(points);
     byVersion.sort(StoredHistory.IN_ORDER.thenComparingLong(point -> -point.timeMillis()));
     Entry newest = null;
+    Entry newestEpoch = null;
     for (Entry point : byVersion) {
       if (point.time().isAfter(time)) {
         continue;
@@ -42,15 +48,40 @@ record Timeline(List<Entry> points) {
           || !newest.layout().equals(point.layout())
           || newest.timeMillis() <= point.timeMillis()) {
         newest = point;
-      } else {
-        Lineage later = read.computeIfAbsent(newest, lineages);
-        if (!later.equals(Lineage.UNKNOWN)
-            && later.hadPartedFrom(read.computeIfAbsent(point, lineages), newest.through())) {
-          givenUp.add(point);
-        }
+        newestEpoch = point.isEpoch() ? point : newestEpoch;
+        verdict = Forks.Verdict.KEPT;
+        continue;
+      }
+      Lineage later = read.computeIfAbsent(newest, lineages);
+      Lineage own = later.equals(Lineage.UNKNOWN) ? later : read.computeIfAbsent(point, lineages);
+      if (!own.equals(Lineage.UNKNOWN)) {
+        verdict =
+            later.hadPartedFrom(own, newest.through())
+                ? Forks.Verdict.GIVEN_UP
+                : Forks.Verdict.KEPT;
+      } else if (point.isEpoch()) {
+        // A checkpoint names no header, and so shares the verdict on the epoch before it.
+        verdict = newestEpoch == null ? Forks.Verdict.KEPT : forks.on(point, newestEpoch);
+      }
+      if (verdict == Forks.Verdict.GIVEN_UP) {
+        givenUp.add(point);
+      } else if (verdict == Forks.Verdict.DOUBTFUL) {
+        rivals.put(point, newest);
       }
     }
-    return new Timeline(points.stream().filter(point -> !givenUp.contains(point)).toList());
+    return new Timeline(points.stream().filter(point -> !givenUp.contains(point)).toList(), rivals);
+  }
+
+  /** Throws if the last point until a time may be of a history that had been given up by then. */
+  void requireOneHistory(Instant time) {
+    Entry last = lastUntil(time).filter(point -> !point.time().equals(time)).orElse(null);
+    Entry rival = last == null ? null : rivals.get(last);
+    if (last != null && rival != null) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "the bucket has two histories. If the cluster was put back to a snapshot, give the time %s. If a clock was set back, or for the history that was given up, give %s"
+              .formatted(rival.time(), last.time()));
+    }
   }
 
   /** The last point at or before a time. It throws if a later one may be that of the time. */
@@ -85,13 +116,23 @@ record Timeline(List<Entry> points) {
   void requireStateAt(Instant time, RestorePoint last) {
     Instant reached = Instant.ofEpochMilli(last.timeMillis());
     List<Entry> later = points.stream().filter(point -> point.isAfter(last)).toList();
-    if (reached.equals(time)
-        || later.stream()
-            .anyMatch(next ->
+    List<Entry> following =
+        later.stream()
+            .filter(next ->
                 next.isEpoch()
                     && next.layout().equals(last.layout())
-                    && next.after() <= last.version())) {
+                    && next.after() <= last.version())
+            .toList();
+    boolean isNear = !time.isAfter(reached.plusMillis(Dating.RESOLUTION_MILLIS));
+    if (reached.equals(time)
+        || following.stream().anyMatch(next -> isNear || next.dating().showsStops())) {
       return;
+    }
+    if (!following.isEmpty()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "an earlier release archived nothing between %s and %s, and did not record whether the cluster was idle or the archive held up. If it was idle until %s, give the first time. The second lacks no write, but may hold later ones"
+              .formatted(reached, following.getFirst().time(), time));
     }
     if (!later.isEmpty()) {
       throw new KeystoneException(
@@ -99,7 +140,7 @@ record Timeline(List<Entry> points) {
           "the bucket does not show what was written between %s and %s, so it cannot give the graph of %s. Give one of the first two times"
               .formatted(reached, later.getFirst().time(), time));
     }
-    if (time.isAfter(reached.plusMillis(Dating.RESOLUTION_MILLIS))) {
+    if (!isNear) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "the bucket's history ends at %s, and does not show whether anything was written between then and %s. Give the first time, or 'latest'"

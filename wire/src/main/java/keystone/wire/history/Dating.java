@@ -15,6 +15,9 @@ public record Dating(long millis, long doubtMillis) {
   /** A restore may lack the writes of so long before its time, and none from earlier (A16). */
   public static final long RESOLUTION_MILLIS = 5_000;
 
+  /** Stands for no doubt. Release 0.4.0 gave 0, whether or not the archive had been held up. */
+  private static final long VOUCHED_MILLIS = 1;
+
   /** Clocks that differ by no more than their reports' roughness leave no doubt. */
   public static Dating between(long earliestMillis, long latestMillis) {
     long doubtMillis = latestMillis - earliestMillis;
@@ -23,10 +26,16 @@ public record Dating(long millis, long doubtMillis) {
 
   /** That of an epoch whose first write is of a time. The epoch before stands for no later one. */
   public Dating ofWritesSince(long firstMillis) {
-    return new Dating(millis, Math.max(doubtMillis, millis - firstMillis - RESOLUTION_MILLIS));
+    long heldUpMillis = Math.max(VOUCHED_MILLIS, millis - firstMillis - RESOLUTION_MILLIS);
+    return new Dating(millis, Math.max(doubtMillis, heldUpMillis));
+  }
+
+  /** Whether it would show that the archive was held up. */
+  public boolean showsStops() {
+    return doubtMillis >= VOUCHED_MILLIS;
   }
 
   public long earliestMillis() {
-    return millis - doubtMillis;
+    return doubtMillis == VOUCHED_MILLIS ? millis : millis - doubtMillis;
   }
 }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param cutoffs those that the archive lacks (D8)
  * @param followers the copies of the history (K19). Not below format level 3
  * @param lineage reaches back to the frontier, and to each checkpoint that is being taken
+ * @param oldProxiesUntil no proxy of release 0.4.0 or before has been live after this version (D3).
+ *     That release passes over it, and sends none
  */
 public record HistoryReply(
     long id,
@@ -41,7 +43,8 @@ public record HistoryReply(
     List<Integer> lost,
     CutoffLog cutoffs,
     List<FollowerReport> followers,
-    Lineage lineage)
+    Lineage lineage,
+    long oldProxiesUntil)
     implements Message {
   public static final int TAG = 51;
 
@@ -83,7 +86,8 @@ public record HistoryReply(
         in.readList(ByteReader::readVarInt),
         in.has(Level.SECOND) ? CutoffLog.read(in) : CutoffLog.EMPTY,
         in.has(Level.THIRD) ? in.readList(FollowerReport::read) : List.of(),
-        Lineage.read(in));
+        Lineage.read(in),
+        in.remaining() == 0 ? Long.MAX_VALUE : in.readVarLong());
   }
 
   @Override
@@ -109,5 +113,6 @@ public record HistoryReply(
       out.writeList(followers, FollowerReport::write);
     }
     lineage.write(out);
+    out.writeVarLong(oldProxiesUntil);
   }
 }
