@@ -178,6 +178,11 @@ public final class Store {
     return partition.view().layers().stream().flatMap(layer -> layer.objects().stream());
   }
 
+  /** Whether the node has lately had many reads. Any thread may call. */
+  public boolean isServing() {
+    return pace.isServing();
+  }
+
   /** Whether all of the node's objects fit in memory. */
   public boolean holdsEverything() {
     return tiers.holdsEverything();

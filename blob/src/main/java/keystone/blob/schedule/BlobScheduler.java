@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
@@ -73,6 +74,14 @@ public final class BlobScheduler implements BlobStore {
   /** Has the listener told, on the loop, the name of each object that a read finds missing. */
   public void onMissing(Consumer<String> listener) {
     loop.execute(() -> byEndpoint.forEach(reads -> reads.onMissing = listener));
+  }
+
+  /**
+   * While the node serves queries, so do the others, and its background work leaves the store's
+   * queue short even if its own queries need nothing from there. It is asked on the loop.
+   */
+  public void yieldWhile(BooleanSupplier isServing) {
+    loop.execute(() -> byEndpoint.forEach(reads -> reads.dispatcher.isServing = isServing));
   }
 
   /** Caps this node's traffic at its share of a budget. With 0, it takes a fair share of any. */

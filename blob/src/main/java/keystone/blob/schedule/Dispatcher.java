@@ -2,6 +2,7 @@ package keystone.blob.schedule;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import keystone.blob.Priority;
 import keystone.runtime.Loop;
@@ -18,16 +19,33 @@ final class Dispatcher {
 
   private static final long IDLE_BYTES = 64 << 10;
 
+  /** Background work widens its window in this many steps, by up to so many floors. */
+  private static final int BACKGROUND_STEPS = 48;
+
+  private static final int BACKGROUND_FLOORS = 10;
+
+  /** Spare copies take steps of a quarter as many bytes, and so get about that part of the room. */
+  private static final int SPARE_STEPS = 96;
+
+  private static final int SPARE_FLOORS = 64;
+
   final Loop loop;
+  final StoreQueue queue = new StoreQueue();
+  BooleanSupplier isServing = () -> false;
+  private final Share backgroundShare =
+      new Share(queue, StoreQueue.SHORT_NANOS, BACKGROUND_STEPS, 0);
+  private final Share spareShare = new Share(queue, StoreQueue.SHORT_NANOS, SPARE_STEPS, 0);
   private final long originNanos;
   private final List<Lane> lanes = Stream.of(Priority.values()).map(Lane::of).toList();
   private long bytesPerSecond;
   private long budgetSpentUntilNanos;
   private long servedWeightedBytes;
   private boolean planned;
+  private final SlowStart restart = new SlowStart();
   private final StoreLatency latency = new StoreLatency();
   private long pressedUntilNanos;
   private long lookupsUntilNanos;
+  private boolean isResting;
 
   Dispatcher(Loop loop) {
     this.loop = loop;
@@ -61,6 +79,7 @@ final class Dispatcher {
   }
 
   void finished(Transfer transfer, boolean delivered) {
+    restart.finished(delivered, nowNanos());
     transfer.lane.finished(transfer, delivered, nowNanos());
     plan();
   }
@@ -73,6 +92,11 @@ final class Dispatcher {
       bytes += lane.priority == Priority.LOOKUP && lane.queued() == 0 ? 0 : lane.inFlightBytes();
     }
     return bytes <= IDLE_BYTES && nowNanos() >= pressedUntilNanos;
+  }
+
+  /** Whether queries, of this node or another, may be waiting for the store. */
+  boolean isShared() {
+    return nowNanos() < lookupsUntilNanos || isServing.getAsBoolean();
   }
 
   /** Notes how long a small read took. */
@@ -107,9 +131,7 @@ final class Dispatcher {
     if (lane(Priority.QUERY).isBackedUp(nowNanos)) {
       pressedUntilNanos = nowNanos + PRESSURE_LINGERS_NANOS;
     }
-    for (Lane lane : lanes) {
-      lane.open(nowNanos < lookupsUntilNanos, nowNanos < pressedUntilNanos, latency);
-    }
+    openWindows(nowNanos);
     for (Lane lane = nextLane(nowNanos); lane != null; lane = nextLane(nowNanos)) {
       if (budgetSpentUntilNanos > nowNanos) {
         planned = true;
@@ -117,9 +139,42 @@ final class Dispatcher {
         break;
       }
       servedWeightedBytes = lane.weightedBytes;
-      lane.takeNext().start();
+      restart.started(nowNanos);
+      lane.takeNext(nowNanos).start();
     }
     lanes.forEach(lane -> lane.shed(nowNanos));
+    planEndOfRest(lane(Priority.SPARE).restNanos(nowNanos));
+  }
+
+  private void openWindows(long nowNanos) {
+    boolean besideLookups = nowNanos < lookupsUntilNanos;
+    boolean pressed = nowNanos < pressedUntilNanos;
+    long idleNanos = latency.idleNanos();
+    lane(Priority.LOOKUP).open(besideLookups, pressed, 1, idleNanos);
+    lane(Priority.QUERY).open(besideLookups, pressed, latency.headroom(), idleNanos);
+    lane(Priority.DURABILITY).open(besideLookups, pressed, 1, idleNanos);
+    openYielding(lane(Priority.BACKGROUND), backgroundShare, BACKGROUND_FLOORS, pressed);
+    openYielding(lane(Priority.SPARE), spareShare, SPARE_FLOORS, pressed);
+  }
+
+  private void openYielding(Lane lane, Share share, int mostAddedFloors, boolean pressed) {
+    double scale = 1 + mostAddedFloors * share.get(lane.queued() > 0, nowNanos());
+    // A burst of misses must not slow the fill that ends them, but queries that are refused do.
+    boolean sheds = lane(Priority.QUERY).isOverloaded(nowNanos());
+    lane.open(isShared(), pressed, sheds ? 1 : scale, latency.idleNanos());
+    lane.allowInFlight(isShared() ? restart.requests(nowNanos()) : Integer.MAX_VALUE);
+  }
+
+  private void planEndOfRest(long restNanos) {
+    if (restNanos > 0 && !isResting) {
+      isResting = true;
+      loop.schedule(
+          restNanos,
+          () -> {
+            isResting = false;
+            plan();
+          });
+    }
   }
 
   private @Nullable Lane nextLane(long nowNanos) {

@@ -88,7 +88,9 @@ final class Fetch extends Transfer {
     startedNanos = reads.dispatcher.nowNanos();
     attempt();
     if (lane.priority == Priority.LOOKUP && sizeBytes <= SMALL_BYTES) {
-      for (int copy = reads.hedging.copiesOfLookup(lane.inFlight()); copy > 1 && !ended; copy--) {
+      for (int copy = reads.hedging.copiesOfLookup(lane.inFlight(), startedNanos);
+          copy > 1 && !ended;
+          copy--) {
         hedge();
       }
     }
@@ -158,20 +160,24 @@ final class Fetch extends Transfer {
     reads.counts.gets.increment();
     reads.counts.getBytes.add(sizeBytes);
     Urgency urgency = new Urgency(lane.priority, ATTEMPT_TIMEOUT_MILLIS + sizeBytes / 32);
-    reads
-        .store
-        .get(name, offset, sizeBytes, urgency)
-        .whenCompleteAsync(
-            (bytes, failure) -> answered(bytes, failure, sentNanos), reads.dispatcher.loop);
+    CompletableFuture<byte[]> request = reads.store.get(name, offset, sizeBytes, urgency);
+    if (sizeBytes <= SMALL_BYTES) {
+      reads.time(request);
+    } else if (lane.priority.yields()) {
+      reads.probeIfDue(name, offset, urgency);
+    }
+    request.whenCompleteAsync(
+        (bytes, failure) -> answered(bytes, failure, sentNanos), reads.dispatcher.loop);
   }
 
   private void answered(byte @Nullable [] bytes, @Nullable Throwable failure, long sentNanos) {
     attemptsInFlight--;
+    long nowNanos = reads.dispatcher.nowNanos();
     if (bytes != null && isHedgeable()) {
-      reads.hedging.observe(reads.dispatcher.nowNanos() - sentNanos);
+      reads.hedging.observe(nowNanos - sentNanos, nowNanos);
     }
     if (bytes != null && sizeBytes <= SMALL_BYTES) {
-      reads.dispatcher.observe(reads.dispatcher.nowNanos() - sentNanos, startedIdle);
+      reads.dispatcher.observe(nowNanos - sentNanos, startedIdle);
     }
     if (!ended && bytes != null) {
       deliver(bytes);

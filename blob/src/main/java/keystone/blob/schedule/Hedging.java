@@ -6,6 +6,9 @@ import java.util.concurrent.TimeUnit;
  * When to send a slow read a second time: once it has outlasted nine in ten, and for no more than
  * about one read in seven, so that hedges cannot turn a slow store into an overloaded one. That
  * comes too late for a lookup, which has only about two median reads of time, so it does not wait.
+ *
+ * <p>A second request escapes the store's tail, but not its queue, which it lengthens. So both
+ * kinds thin out once that queue is long, whichever nodes have filled it.
  */
 final class Hedging {
   private static final double QUANTILE = 0.9;
@@ -23,18 +26,36 @@ final class Hedging {
   /** Beyond this, lookups are the load rather than the exception, and copies would only queue. */
   private static final int MAX_TIED_IN_FLIGHT = 96;
 
+  /**
+   * Behind this queue, no copy brings a lookup in on time. Background work has given way long
+   * before, so what fills it is queries, and their hedges.
+   */
+  private static final long FULL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private static final int STEPS_TO_ALL = 100;
+
+  private final Share share;
+  private double copiesDue;
   private double delayNanos = (double) TimeUnit.MILLISECONDS.toNanos(80);
   private double saved;
 
-  /** Steps up and down in the ratio that balances at the quantile. */
-  void observe(long latencyNanos) {
-    double step = latencyNanos > delayNanos ? QUANTILE : QUANTILE - 1;
-    delayNanos = Math.max(MIN_DELAY_NANOS, delayNanos * (1 + STEP * step));
-    saved = Math.min(MAX_SAVED, saved + EARNED_PER_READ);
+  Hedging(StoreQueue queue) {
+    share = new Share(queue, FULL_NANOS, STEPS_TO_ALL, 1);
   }
 
-  int copiesOfLookup(int lookupsInFlight) {
-    return delayNanos > TIE_ABOVE_NANOS && lookupsInFlight <= MAX_TIED_IN_FLIGHT ? TIED_COPIES : 1;
+  /** Steps up and down in the ratio that balances at the quantile. */
+  void observe(long latencyNanos, long nowNanos) {
+    double step = latencyNanos > delayNanos ? QUANTILE : QUANTILE - 1;
+    delayNanos = Math.max(MIN_DELAY_NANOS, delayNanos * (1 + STEP * step));
+    saved = Math.min(MAX_SAVED, saved + EARNED_PER_READ * share.get(true, nowNanos));
+  }
+
+  int copiesOfLookup(int lookupsInFlight, long nowNanos) {
+    if (delayNanos <= TIE_ABOVE_NANOS || lookupsInFlight > MAX_TIED_IN_FLIGHT) {
+      return 1;
+    }
+    copiesDue = copiesDue % 1 + (TIED_COPIES - 1) * share.get(true, nowNanos);
+    return 1 + (int) copiesDue;
   }
 
   boolean tryHedge(long waitedNanos) {

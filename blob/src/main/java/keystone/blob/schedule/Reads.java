@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
+import keystone.blob.Urgency;
 
 /** Every {@link Fetch} that is queued or in flight, by object. For the scheduler's loop. */
 final class Reads {
@@ -16,13 +18,16 @@ final class Reads {
   /** Only an object's latest fetches are candidates to join, which bounds the cost of a read. */
   private static final int MAX_CANDIDATES = 256;
 
+  private static final long PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   final BlobStore store;
   final Dispatcher dispatcher;
   final BlobCounts counts;
   Consumer<String> onMissing = _ -> {};
-  final Hedging hedging = new Hedging();
+  final Hedging hedging;
   private final Map<String, List<Fetch>> byObject = new LinkedHashMap<>();
   private final boolean failTogether;
+  private long probeAtNanos;
   private boolean checking;
   private boolean failing;
   private long failingSinceNanos;
@@ -32,6 +37,7 @@ final class Reads {
     this.failTogether = failTogether;
     this.store = store;
     this.dispatcher = dispatcher;
+    hedging = new Hedging(dispatcher.queue);
     this.counts = counts;
   }
 
@@ -64,6 +70,33 @@ final class Reads {
         fetch.lane.remove(fetch);
         fetch.fail(reason);
       }
+    }
+  }
+
+  /** Learns of the store's queue from a small read that has just been sent. */
+  void time(CompletableFuture<byte[]> request) {
+    long sentNanos = dispatcher.nowNanos();
+    probeAtNanos = sentNanos + PROBE_GAP_NANOS;
+    StoreQueue.Group group = dispatcher.queue.send();
+    request.whenCompleteAsync(
+        (_, failure) -> {
+          if (failure == null) {
+            group.answered(dispatcher.nowNanos() - sentNanos, dispatcher.nowNanos());
+          } else if (BlobException.of(failure).kind() == BlobException.Kind.THROTTLED) {
+            dispatcher.queue.throttled();
+          }
+        },
+        dispatcher.loop);
+  }
+
+  /**
+   * A large read's time does not tell a queue from a narrow link. So where small reads are rare, it
+   * has one of a single byte beside it.
+   */
+  void probeIfDue(String name, long offset, Urgency urgency) {
+    if (dispatcher.isShared() && dispatcher.nowNanos() >= probeAtNanos) {
+      counts.gets.increment();
+      time(store.get(name, offset, 1, urgency));
     }
   }
 

@@ -44,7 +44,7 @@ public final class JobPace {
   private final LongSupplier readCount;
   private long windowStartNanos;
   private long readsBeforeWindow;
-  private long busyUntilNanos;
+  private volatile long busyUntilNanos;
   private final Map<JobKind, Long> nextFreeNanos = new EnumMap<>(JobKind.class);
   private int newestIndex;
   private long indexedRows;
@@ -69,6 +69,11 @@ public final class JobPace {
       readsBeforeWindow = reads;
       windowStartNanos += elapsedNanos;
     }
+  }
+
+  /** Whether they have lately. Any thread may call. */
+  public boolean isServing() {
+    return worker.nowNanos() - busyUntilNanos < 0;
   }
 
   /**
@@ -100,7 +105,7 @@ public final class JobPace {
   private void pause(JobKind kind, long nanos, long waitedNanos) {
     observe();
     long now = worker.nowNanos();
-    if (now - busyUntilNanos < 0 && nanos > 0) {
+    if (isServing() && nanos > 0) {
       long queuedNanos = nextFreeNanos.getOrDefault(kind, now - waitedNanos) - now;
       long waitNanos = Math.max(-waitedNanos, queuedNanos) + nanos;
       nextFreeNanos.put(kind, now + waitNanos);
