@@ -46,20 +46,13 @@ final class JobRunner {
     return new SharedProof(node.loop(), bucket::confirm, expectsMore);
   }
 
-  /** The job is given the prefix of its objects' names. */
-  void run(
-      Term term,
-      JobKind kind,
-      Function<String, CompletableFuture<ManifestEdit>> job,
-      Runnable ended) {
-    run(term, kind, bucket::confirm, job, ended);
-  }
-
+  /** The job is given the prefix of its objects' names. Its result is logged if still wanted. */
   void run(
       Term term,
       JobKind kind,
       Confirmer confirmer,
       Function<String, CompletableFuture<ManifestEdit>> job,
+      BooleanSupplier isWanted,
       Runnable ended) {
     Primary primary = term.primary;
     if (term.owesSweep) {
@@ -76,7 +69,7 @@ final class JobRunner {
                 .execute(() -> {
                   if (failure == null) {
                     term.failures(kind).clear();
-                    log(primary, edit);
+                    log(primary, edit, primary.isInOffice() && isWanted.getAsBoolean());
                   } else {
                     term.failures(kind).failed(failure, node.loop().nowNanos());
                     failed(primary, prefix, failure);
@@ -86,8 +79,8 @@ final class JobRunner {
                 }));
   }
 
-  private void log(Primary primary, ManifestEdit edit) {
-    Manifest next = primary.isInOffice() ? edit.applyTo(primary.copy().latestManifest()) : null;
+  private void log(Primary primary, ManifestEdit edit, boolean isWanted) {
+    Manifest next = isWanted ? edit.applyTo(primary.copy().latestManifest()) : null;
     Set<String> named = next == null ? Set.of() : Set.copyOf(next.objectNames());
     List<String> unused =
         edit.objectNames().stream().filter(name -> !named.contains(name)).toList();

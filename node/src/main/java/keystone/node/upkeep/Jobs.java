@@ -45,6 +45,11 @@ public final class Jobs {
   /** A queue that is always being emptied is not flushed for its deletes more often than this. */
   private static final long DELETES_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long HELD_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final Comparator<Term> LONGEST_LOG_FIRST =
+      Comparator.comparingInt(term -> -logBytes(term));
+
   private final NodeParts node;
   private final NodeAgent agent;
   private final Primaries primaries;
@@ -165,10 +170,6 @@ public final class Jobs {
           term.flushing || ((heldUp || term.owedFlushTicks > 0) && needsFlush(term, now))
               ? term.owedFlushTicks + 1
               : 0;
-      term.heldBackTicks =
-          term.owedFlushTicks > 0 || (term.heldBackTicks > 0 && needsFlush(term, now))
-              ? Math.max(term.heldBackTicks, term.owedFlushTicks)
-              : 0;
       stalled = stalled || term.owedFlushTicks > STALLED_FLUSH_TICKS;
 
       boolean installed = term.primary.copy().uninstalled().isEmpty();
@@ -187,7 +188,8 @@ public final class Jobs {
     }
     toFlush.addAll(
         awaited.subList(0, Math.min(awaited.size(), Math.ceilDiv(led, BACKUP_FLUSH_TICKS))));
-    toFlush.addAll(turns.next(backlog, led));
+    backlog.sort(LONGEST_LOG_FIRST);
+    toFlush.addAll(turns.next(backlog, led, bucket.isOutOfReach()));
     if (hasFlushed) {
       hasFlushed = false;
       backlog.forEach(term -> term.owedFlushTicks = 0);
@@ -281,12 +283,23 @@ public final class Jobs {
 
   /** After an outage every flush is due at once. While there is room, they take turns. */
   private boolean isBacklogThatCanWait(Term term) {
-    return term.heldBackTicks > STALLED_FLUSH_TICKS
+    return turns.givesTurns()
         && (node.replicas().swappedBytes() > 0
             || !(node.pressure().isHigh() || term.primary.isFull()))
         && !node.pressure().isNearlyOutOfRoom()
         && !node.pressure().isRoomWanted()
         && logBytes(term) <= node.settings().partitionLogBytes();
+  }
+
+  /**
+   * Whether a flush that an outage held up would cut only a small part of its log. Every replica
+   * would copy the rest, for all such partitions at once, just before the next flush takes it.
+   */
+  private boolean isOutgrown(Term term, long startNanos) {
+    return node.loop().nowNanos() - startNanos > HELD_UP_NANOS
+        && logBytes(term) > 2 * term.flushingBytes
+        && isBacklogThatCanWait(term)
+        && !isAwaited(term);
   }
 
   private boolean isAwaited(Term term) {
@@ -315,7 +328,7 @@ public final class Jobs {
   }
 
   private void startFlushes(List<Term> wanted, int runningFlushes, long runningBytes) {
-    wanted.sort(Comparator.comparingInt(term -> -logBytes(term)));
+    wanted.sort(LONGEST_LOG_FIRST);
     int flushes = runningFlushes;
     long bytes = runningBytes;
     for (Term term : wanted) {
@@ -353,9 +366,11 @@ public final class Jobs {
     primary.floor().raise(Math.min(version, horizon.reach(false)));
     term.flushing = true;
     term.flushingBytes = copy.flushableBytes();
+    long startNanos = node.loop().nowNanos();
     runner.run(
         term,
         JobKind.FLUSH,
+        bucket::confirm,
         prefix ->
             spills
                 .beside(
@@ -363,12 +378,12 @@ public final class Jobs {
                     copy,
                     version)
                 .whenCompleteAsync((_, _) -> term.proving = true, node.loop()),
+        () -> !isOutgrown(term, startNanos),
         () -> {
           term.flushing = false;
           term.proving = false;
           if (!copy.uninstalled().isEmpty()) {
             term.owedFlushTicks = 0;
-            term.heldBackTicks = 0;
             hasFlushed = true;
           }
           term.flushedAtNanos = node.loop().nowNanos();

@@ -33,8 +33,6 @@ final class Term implements JobOwner {
 
   // Since a flush was first due or begun, with none logged since.
   int owedFlushTicks;
-  // The longest that its due flush was owed, which outlasts the stall.
-  int heldBackTicks;
   // Its flush has uploaded, and only waits for its proof, so it leaves room for another.
   boolean proving;
   // The log's size when its flush began, until that flush is installed.
@@ -93,7 +91,6 @@ final class Term implements JobOwner {
         flushing
             || flushingBytes > 0
             || owedFlushTicks > 0
-            || heldBackTicks > 0
             || failures(JobKind.FLUSH).hasFailed()
             || !running.isEmpty()
             || !mayStartJobs()
