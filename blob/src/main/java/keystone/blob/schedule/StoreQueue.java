@@ -73,7 +73,7 @@ final class StoreQueue {
 
   private void add(long leastNanos, long nowNanos) {
     groups++;
-    smooth(leastNanos);
+    smooth((double) leastNanos);
     bestNanos = Math.min(bestNanos, quickestNanos);
     bestOfPeriodNanos = Math.min(bestOfPeriodNanos, quickestNanos);
     longOverShort += nanos() > SHORT_NANOS ? 1 : -2;
