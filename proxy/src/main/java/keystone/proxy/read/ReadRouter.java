@@ -146,7 +146,7 @@ public final class ReadRouter {
     part.requestId = request.requestId();
     part.sentAtNanos = nowNanos;
     inFlight.put(part.requestId, part);
-    standbys.add(part.share.detoured);
+    standbys.sent(part.share);
     links.countRequest(part.share.link);
     part.way = part.isShort(request) ? part.share.link.forShortReads() : part.share.link.reads;
     part.way.peer.send(request);
@@ -158,14 +158,14 @@ public final class ReadRouter {
     if (!part.share.link.health.isBroken()) {
       part.way.peer.send(new CancelRead(part.requestId));
     }
-    forget(part);
+    forget(part, false);
   }
 
-  private void forget(Part part) {
+  private void forget(Part part, boolean answered) {
     inFlight.remove(part.requestId);
     part.requestId = 0;
     part.share.link.outstanding--;
-    standbys.add(-part.share.detoured);
+    standbys.ended(part, answered, loop.nowNanos());
   }
 
   /** A standby has answered, which makes room for what waits at an unhealthy primary. */
@@ -202,7 +202,7 @@ public final class ReadRouter {
   private void hedgeOldestFirst(long nowNanos) {
     List<Part> due = new ArrayList<>();
     for (Part part : inFlight.values()) {
-      boolean stuck = !part.share.link.health.isHealthy() && !part.isLastResort();
+      boolean stuck = links.isAvoided(part.share.link, nowNanos) && !part.isLastResort();
       if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
         due.add(part);
       }
@@ -236,7 +236,7 @@ public final class ReadRouter {
       Part part = inFlight.get(requestId);
       if (part != null) {
         ReadReply reply = ReadReply.read(requestId, rest);
-        forget(part);
+        forget(part, reply.refused().isEmpty());
         links.setResident(part.share.link, reply.resident());
         if (part.share.detoured > 0 && standbys.isAnyWaiting()) {
           hedgeAtEndOfTurn();

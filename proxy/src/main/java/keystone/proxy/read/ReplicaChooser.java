@@ -75,6 +75,9 @@ final class ReplicaChooser {
     /** How many of the targets are here in place of an unhealthy primary, and may be cold. */
     int detoured;
 
+    /** One of those primaries, if there is any. */
+    @Nullable ReadLink passedOver;
+
     private int size;
 
     Share(ReadLink link, int[] targets, int[] serials) {
@@ -147,7 +150,7 @@ final class ReplicaChooser {
         return null;
       }
       boolean detour =
-          at > 0 && !links.allResident() && !primary(copies, routing).health.isHealthy();
+          at > 0 && !links.allResident() && links.isAvoided(primary(copies, routing), nowNanos);
       if (detour
           && excludedNodes.length == 0
           && !standbys.mayPassOver(primary(copies, routing), nowNanos)) {
@@ -163,7 +166,10 @@ final class ReplicaChooser {
         costs[node] = rank(costs[node]);
       }
       share.add(target, copies[at + 1]);
-      share.detoured += detour ? 1 : 0;
+      if (detour) {
+        share.detoured++;
+        share.passedOver = primary(copies, routing);
+      }
     }
     for (Share share : shares) {
       share.resize(share.size);
@@ -265,7 +271,7 @@ final class ReplicaChooser {
   private int firstCost(int node, Routing routing, long nowNanos) {
     ReadLink link = links.to(routing.node(node));
     PeerHealth health = link.health;
-    if (health.isBroken() || (!health.isHealthy() && !ignoresLateness)) {
+    if (health.isBroken() || (!ignoresLateness && links.isAvoided(link, nowNanos))) {
       links.probeIfDue(link, nowNanos);
       return health.isBroken() ? BROKEN : health.isLate() ? LATE : UNHEALTHY;
     }

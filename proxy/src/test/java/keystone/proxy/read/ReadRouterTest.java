@@ -269,6 +269,46 @@ class ReadRouterTest {
   }
 
   @Test
+  void standbysThatAreSlowerThanALatePrimaryGetLittle() {
+    Cluster cluster = new Cluster(1, 3);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    List<ScriptedReplica> standbys = cluster.replicas.subList(1, 3);
+    for (ScriptedReplica standby : standbys) {
+      standby.delayNanos = MILLISECONDS.toNanos(100);
+      standby.isDelayed = ownKeys::contains;
+      standby.askedKeys.clear();
+    }
+    SimNetwork.Uplink late = new SimNetwork.Uplink(MILLISECONDS.toNanos(20), 0);
+    cluster.simulation.network().setUplink("node0", late);
+
+    cluster.streamAndCheck(5000, 30);
+
+    assertThat(
+            standbys.stream()
+                .flatMap(each -> each.askedKeys.stream())
+                .filter(ownKeys::contains)
+                .count())
+        .isLessThan(5000L * ownKeys.size() / 10);
+  }
+
+  @Test
+  void coldStandbysDoNotKeepTheReadsOfANodeThatHasRelapsed() {
+    Cluster cluster = new Cluster(1, 6);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    ScriptedReplica primary = cluster.replicas.getFirst();
+    for (int stall = 0; stall < 4; stall++) {
+      primary.process.pause();
+      cluster.simulation.schedule(MILLISECONDS.toNanos(100), primary.process::resume);
+      for (int read = 0; read < 50; read++) {
+        cluster.startReads(1, 30, 10);
+      }
+      primary.askedKeys.clear();
+      cluster.startReads(1, 30, 1500);
+      assertThat(primary.askedKeys).containsAll(ownKeys);
+    }
+  }
+
+  @Test
   void readsThatColdStandbysShedGoBackToAPrimaryThatWasOnlyLate() {
     Cluster cluster = new Cluster(1, 3);
     Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();

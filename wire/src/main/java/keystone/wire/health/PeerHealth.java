@@ -161,6 +161,11 @@ public final class PeerHealth {
     return Math.max(roundTripNanos, owesAnswer() ? owedNanos() : -1);
   }
 
+  /** How long a request might wait there. A slow peer may be between two stalls. */
+  public long likelyWaitNanos() {
+    return broken ? Long.MAX_VALUE : Math.max(delayNanos(), isSlow() ? SLOW_AFTER_LATE_NANOS : 0);
+  }
+
   /** Its delay as a yardstick for others, which one lucky answer does not shorten; -1 if none. */
   long usualDelayNanos() {
     return delayNanos() < 0 ? -1 : Math.max(delayNanos(), meanTripNanos);
@@ -180,7 +185,7 @@ public final class PeerHealth {
   }
 
   /** Whether it is slow and still gives cause, and is not merely waiting out its hold. */
-  boolean isStillSlow(long nowNanos) {
+  public boolean isStillSlow(long nowNanos) {
     return isSlow() && !broken && (late || remainingLatenessNanos(nowNanos) > 0);
   }
 
