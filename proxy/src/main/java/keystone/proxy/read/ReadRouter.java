@@ -202,7 +202,7 @@ public final class ReadRouter {
   private void hedgeOldestFirst(long nowNanos) {
     List<Part> due = new ArrayList<>();
     for (Part part : inFlight.values()) {
-      boolean stuck = links.isAvoided(part.share.link, nowNanos) && !part.isLastResort();
+      boolean stuck = isHeldUp(part.share.link) && !part.isLastResort();
       if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
         due.add(part);
       }
@@ -224,6 +224,11 @@ public final class ReadRouter {
       }
     }
     standbys.setAnyWaiting(anyWaiting);
+  }
+
+  /** A node that has caught up with its answers usually beats a hedge, however late it has been. */
+  private static boolean isHeldUp(ReadLink link) {
+    return link.health.isBroken() || (link.health.isLate() && link.health.isOverdue());
   }
 
   private static boolean isOverdue(Part part, long nowNanos) {

@@ -350,6 +350,26 @@ class ReadRouterTest {
   }
 
   @Test
+  void aReadAtASlowNodeThatIsAnsweringIsNotRepeated() {
+    Cluster cluster = new Cluster(1, 3);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    ScriptedReplica primary = cluster.replicas.getFirst();
+    primary.process.pause();
+    cluster.simulation.schedule(MILLISECONDS.toNanos(60), primary.process::resume);
+    cluster.streamAndCheck(500, 30);
+    assertThat(cluster.router.slowNodes()).containsExactly("node0");
+    for (ScriptedReplica replica : cluster.replicas) {
+      replica.delayNanos = MILLISECONDS.toNanos(30);
+      replica.isDelayed = ownKeys::contains;
+    }
+    long hedged = cluster.router.counts().hedged();
+
+    cluster.streamAndCheck(200, 30);
+
+    assertThat(cluster.router.counts().hedged()).isEqualTo(hedged);
+  }
+
+  @Test
   void aColdReadOnALiveNodeIsNotRepeated() {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.delayNanos = MILLISECONDS.toNanos(120));
