@@ -421,6 +421,8 @@ All finders were models. What is still open is in the [known issues](../../docs/
 
 ## Found in release 0.4.0, and in its fixes
 
+- [A follower missed damage to earlier times, and left headers unmended](041-a-follower-missed-damage.md)
+- [A rebuild let renewed edges expire, and took large keys for generated ids](041-a-rebuild-expired-renewed-edges.md)
 - [A fast clock made a follower's copy pass for a mix of two histories](041-a1-a-fast-clock-passed-for-another-history.md)
 - [A version number stood for a history](041-a1-a-version-stood-for-a-history.md)
 - [A restore to a time gave an older graph](041-a2-restore-gave-an-older-graph.md)
@@ -444,6 +446,8 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A statement that wrote got other full-text scores](041-b8-scores-in-writes.md)
 - [`apoc.path` read its filters and lists otherwise than APOC](041-b9-filters-of-walks.md)
 - [`status` said "Serving." and no alert fired, while the bucket or every proxy was dead](041-b10-status-and-alerts.md)
+- [A guard in a subquery missed the calls that follow it](041-b2-guards-in-subqueries-missed-later-calls.md)
+- [Pages skipped and repeated rows](041-b8-pages-skipped-and-repeated-rows.md)
 - [With the feed on, small updates of one large vertex ended every node](041-c1-the-feed-of-a-large-row.md)
 - [Every catalog was a whole copy, so members could not start and proxies filled up](041-c2-catalogs-were-copied-whole.md)
 - [Cached large rows waited out an outage of the bucket](041-c3-large-rows-waited-out-an-outage.md)
@@ -457,5 +461,10 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Any writer could release a key, and no release was audited](041-d4-any-writer-released-a-key.md)
 - [Some acts left no audit line, and a revoked user's call still acted](041-d5-acts-without-an-audit-line.md)
 - [A spreadsheet ran cells of exports and of the shell's CSV](041-d7-spreadsheets-ran-cells.md)
+- [An update that passed the row limit was confirmed in a group](041-f2-a-group-passed-the-row-limit.md)
+- [The benchmark misreported wide runs](041-f2-the-benchmark-misreported.md)
+- [A constraint that was still being built was said to be rolled back](041-found-a-build-was-said-to-be-rolled-back.md)
 - [A replay of an algorithm failed on its own timings](041-found-a-replay-failed-on-its-timings.md)
 - [A statement failed for duplicates that had been removed before it began](041-found-a-statement-failed-for-removed-duplicates.md)
+- [Before `admin finalize`, two histories still passed for one](041-history-before-finalize.md)
+- [`import` joined rows beside a short one, and took an earlier import's ids for keys](041-import-short-rows-and-earlier-ids.md)
