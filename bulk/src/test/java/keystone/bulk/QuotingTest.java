@@ -2,6 +2,8 @@ package keystone.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +80,15 @@ final class QuotingTest extends ImportFixture {
   void theLinesOfASingleColumnNeedTheFlag() throws IOException {
     nodes("Word=" + file("words.txt", "id\n\"It\nwas\nlate\"\n"));
     assertRefusal().contains("line 2", "--no-quotes");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void twoNeighboursWithoutNumbersAreNotJoinedEither() throws IOException {
+    nodes("A=" + file("a.csv", "id,age,text\nann,7,\"It was\nbo,late\"\n"));
+
+    assumeTrue(
+        catchThrowable(this::load) != null, "Known issue: it is a valid file of one row too");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import keystone.model.io.Level;
 import keystone.runtime.Checked;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.history.FeedKey;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
@@ -80,6 +82,21 @@ final class UnfinalizedHistoryTest {
 
     assertThat(isRefused(site, lost)).isTrue();
     assertThat(isRefused(site, kept)).isFalse();
+  }
+
+  @Test
+  @Tag("known-issue")
+  void soIsOneOfAVersionThatAnOldProxyHasPassedAgain() {
+    site.run(FEED_ON);
+    Consumer<Runnable> disks = site.snapshot();
+    Runnable bucket = Stored.snapshot(site.bucket);
+    write("lost", 5);
+    String lost = (String) site.run("CALL db.cdc.current()").getFirst();
+    disks.accept(bucket);
+    write("new", 80);
+
+    assertThat(isRefused(site, lost)).isTrue();
+    assumeTrue(isRefused(site, withoutAnchor(lost)), "Known issue: it has nothing to check");
   }
 
   @Test

@@ -3,6 +3,7 @@ package keystone.sim.workload;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import keystone.model.catalog.UniqueEntries;
 import keystone.node.history.Rebuild;
 import keystone.node.history.Rebuild.DoubtfulEdges;
 import keystone.wire.history.ShardOrder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +74,23 @@ final class RebuiltRowsTest extends RebuildFixture {
     assertThat(run("MATCH (b:B) WHERE b.id IS NOT NULL RETURN b.id"))
         .containsAll(told.stream().map(VertexId::keyValue).toList());
     assertThat(rows(USED.replace("RETURN", "WHERE b.id IS NOT NULL RETURN"))).isSubsetOf(used);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void alsoIfTheirEntriesAreLostToo() {
+    String key = FormerKey.FIRST_GENERATED + " + a.id";
+    archive(KEY);
+    inTail(
+        "MATCH (a:A) CREATE (:B {id: %s})".formatted(key),
+        RELEASE,
+        "MATCH (a:A), (b:B {id: %s}) CREATE (a)-[:USED]->(b)".formatted(key));
+
+    Rebuild.Plan plan = loseAndRebuild();
+
+    assertThat(plan.bareVertices()).isNotEmpty();
+    assumeTrue(
+        plan.keylessVertices().isEmpty(), "Known issue: nothing tells them from generated ids");
   }
 
   @Test
