@@ -17,6 +17,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** How long it has not been waiting, up to its last turn. It includes waits for a core. */
+  default long busyNanos() {
+    return cpuNanos();
+  }
+
   /** Wall-clock time, for values that users see. No protocol rule may depend on it. */
   long epochMillis();
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
-import keystone.model.KeystoneException;
 import keystone.proxy.retry.Refusal;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Stage;
@@ -16,12 +15,21 @@ import keystone.runtime.Loop;
  * Bounds the statements that one loop runs at once, and refuses work that would only queue.
  *
  * <p>Statements wait for a place in a {@link FairQueue}, which teams share by the work that their
- * statements have lately cost. A burst is waited out. In an overload, of one team or of all, a
- * statement is refused once it has waited a few milliseconds. Work that is already under way is
+ * statements have lately cost. A burst is waited out, and so is the {@link Backlog} of a stall. In
+ * an overload, of one team or of all, the newest go first, and a statement is refused once it has
+ * waited briefly, as far as the {@link RefusalBudget} allows. Work that is already under way is
  * never refused.
  */
 public final class Admission {
-  private static final long OVERLOADED_WAIT_NANOS = MILLISECONDS.toNanos(10);
+  /** Longer than a full loop's turn, whose arrivals come all at once. */
+  private static final long OVERLOADED_WAIT_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A queue that more traffic has made, and no stall, is an overload this soon. */
+  private static final long SURGE_NANOS = MILLISECONDS.toNanos(400);
+
+  /** An overload outlasts a lull, or it would begin again with a long queue. */
+  private static final long CALM_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(5);
 
   /** A change of a team is promised to reach running transactions within 200 ms. */
@@ -32,11 +40,6 @@ public final class Admission {
    * many spare places as ordinary ones are kept for that.
    */
   private static final int GUARANTEED_PLACES = 2;
-
-  /** In an overload, more of one team's would not get a place in time, and are refused at once. */
-  private static final int PLACES_PER_WAITER = 4;
-
-  private static final int LEAST_WAITERS = 32;
 
   /** The work that a team of the default share is admitted before the other teams that wait. */
   private static final double QUANTUM_NANOS = 1e6;
@@ -52,6 +55,9 @@ public final class Admission {
   private final FairQueue<Waiter> queue = new FairQueue<>(QUANTUM_NANOS);
   private final QueueTrend trend = new QueueTrend();
   private final Sweeper sweeper;
+  private final Backlog backlog;
+  private final Sweeper backlogReviewer;
+  private final RefusalBudget budget;
   private final RefusalBackoff backoff;
   private final ConcurrencyLimit concurrency;
   private ConcurrencyLimit.Sample sample = new ConcurrencyLimit.Sample();
@@ -77,13 +83,19 @@ public final class Admission {
     this.maxRunning = maxRunning;
     this.concurrency = ledger.addLoop(maxRunning);
     this.backoff = new RefusalBackoff(loop.nowNanos());
-    this.common = new OverloadDetector(loop.nowNanos());
+    this.common = new OverloadDetector(loop.nowNanos(), CALM_NANOS);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
+    this.budget = new RefusalBudget(loop.nowNanos());
+    this.backlog = ledger.backlog();
+    this.backlogReviewer =
+        new Sweeper(loop, Backlog.REVIEW_NANOS / 4, () -> backlog.reviewIfDue(loop.nowNanos()));
   }
 
   /** Starts to meter a transaction of the calling fiber. */
   public TransactionMeter open(String teamName, Lifeline lifeline) {
     ledger.refresh();
+    backlog.noteBegun();
+    backlogReviewer.ensureRunning();
     Team team = teams.get(teamName);
     if (team == null) {
       team = new Team(ledger.account(teamName));
@@ -120,10 +132,15 @@ public final class Admission {
     long nowNanos = loop.nowNanos();
     sample.noteQueue(queue.isEmpty());
     reviewConcurrency();
+    if (!queue.isEmpty()) {
+      backlog.noteQueue(nowNanos);
+      budget.refill(nowNanos, loop.busyNanos(), nowNanos - queue.earliest().item().sinceNanos);
+    }
     queue.shedOverdue(
         nowNanos,
-        waiter -> waiter.team.isOverloaded(nowNanos),
+        waiter -> budget.hasOne() && waiter.team.isOverloaded(nowNanos),
         waiter -> {
+          budget.spendOne();
           waiter.refused = true;
           waiter.team.noteRefusal(nowNanos);
           waiter.lifeline.wake();
@@ -159,6 +176,20 @@ public final class Admission {
     return next != null;
   }
 
+  private boolean isOverload(OverloadDetector line, long nowNanos) {
+    if (line.hasJustRefused(nowNanos)) {
+      return true;
+    }
+    long stoodNanos = line.stoodNanos(nowNanos);
+    if (stoodNanos < SURGE_NANOS || backlog.explainsQueue(nowNanos)) {
+      return false;
+    }
+    return line.isOverload(nowNanos)
+        || (trend.isSurge(queue.size(), stoodNanos)
+            && concurrency.isFlowing()
+            && backlog.keepsUsualRate());
+  }
+
   private static final class Waiter {
     final Team team;
     final Lifeline lifeline;
@@ -182,7 +213,7 @@ public final class Admission {
     double usualColdReads;
 
     private final FairQueue<Waiter>.Flow flow = queue.newFlow();
-    private final OverloadDetector own = new OverloadDetector(loop.nowNanos());
+    private final OverloadDetector own = new OverloadDetector(loop.nowNanos(), CALM_NANOS);
     private int places;
 
     private Team(TeamAccount account) {
@@ -220,13 +251,7 @@ public final class Admission {
         reenter();
         return 0;
       }
-      long nowNanos = loop.nowNanos();
-      if (flow.size() > Math.max(LEAST_WAITERS, concurrency.limit() / PLACES_PER_WAITER)
-          && isOverloaded(nowNanos)) {
-        noteRefusal(nowNanos);
-        throw refusal(Refusal.QUEUE_FULL);
-      }
-      Waiter waiter = new Waiter(this, lifeline, nowNanos);
+      Waiter waiter = new Waiter(this, lifeline, loop.nowNanos());
       FairQueue<Waiter>.Ticket ticket = enqueue(waiter);
       try {
         lifeline.awaitCluster(
@@ -240,7 +265,8 @@ public final class Admission {
         throw e;
       }
       if (waiter.refused) {
-        throw refusal(Refusal.QUEUE_WAIT);
+        backoff.excuse();
+        throw Refusal.QUEUE_WAIT.failure("The cluster is overloaded. Nothing was applied; retry");
       }
       return loop.nowNanos() - waiter.sinceNanos;
     }
@@ -295,20 +321,16 @@ public final class Admission {
     }
 
     private boolean isOverloaded(long nowNanos) {
-      return own.isOverload(nowNanos) || (crowded && common.isOverload(nowNanos));
+      return isOverload(own, nowNanos) || (crowded && isOverload(common, nowNanos));
     }
 
     private void noteRefusal(long nowNanos) {
       account.refusals.increment();
       own.refused(nowNanos);
       sample.noteRefusal();
-      if (crowded && common.isOverload(nowNanos)) {
+      if (crowded && isOverload(common, nowNanos)) {
         common.refused(nowNanos);
       }
-    }
-
-    private static KeystoneException refusal(Refusal cause) {
-      return cause.failure("The cluster is overloaded. Nothing was applied; retry");
     }
   }
 }

@@ -12,16 +12,25 @@ import java.util.function.LongSupplier;
  * nodes. It is the number at which waits would be a few times the least that they have lately been,
  * if they grew in step with it. So however long the waits are, it rises until they do grow.
  *
+ * <p>It follows the best throughput of the last seconds, and so falls slowly. Waits also grow for
+ * reasons that fewer statements would not cure, and fewer make smaller batches, which cost more.
+ *
  * <p>A lasting overload would make its own waits the least. So while a queue stands, a brief
  * <em>probe</em> runs far fewer, and shows the waits without the crowd. Probes go by the time of
  * day, since that crowd is made by all loops of all proxies together.
  */
 final class ConcurrencyLimit {
-  private static final int FIRST = 64;
+  static final int FIRST = 64;
   private static final int LEAST = 8;
 
   /** Any shorter mean wait counts as this, since a few times as long is still on time. */
-  static final double SHORT_NANOS = 12e6;
+  private static final double SHORT_NANOS = 30e6;
+
+  /**
+   * Only a probe makes the least wait longer than this. Otherwise an overload that has all of its
+   * clients' connections running, and so no queue, would pass for a slow network.
+   */
+  private static final double LONGEST_UNPROBED_NANOS = 50e6;
 
   private static final double WAIT_PER_LEAST = 2.5;
 
@@ -34,8 +43,16 @@ final class ConcurrencyLimit {
   /** A probe that other loops have missed still meets their crowd. */
   private static final double LEAST_RISE_A_PROBE = 1.5;
 
-  /** One slow round may be chance. Each that follows it may cut deeper. */
-  private static final double FIRST_CUT = 0.85;
+  private static final double HALVING_MILLIS = 1_500;
+
+  /** A probe costs throughput, so there is one in each cycle only while waits are far too long. */
+  private static final int CYCLES_A_PROBE = 4;
+
+  private static final double CROWDED = 0.6 * WAIT_PER_LEAST;
+  private static final double FAR_TOO_LONG = 1.5 * WAIT_PER_LEAST;
+
+  /** A cluster whose mean wait is longer is cold or stalled, and has not shown what it can do. */
+  private static final double FLOWING_NANOS = 200e6;
 
   private static final int LEAST_STEPS = 32;
   private static final int LEAST_ROUNDS_A_CYCLE = 8;
@@ -54,13 +71,13 @@ final class ConcurrencyLimit {
   private volatile int current;
   private double limit;
   private double leastWaitNanos = Double.POSITIVE_INFINITY;
-  private double lastWaitNanos;
-  private double cut = FIRST_CUT;
+  private volatile double lastWaitNanos;
   private volatile Round round = Round.USUAL;
   private volatile long roundMillis = roundMillisFor(0);
   private long roundStartMillis;
   private volatile long probeStartMillis;
   private boolean queueStands;
+  private boolean crowdProven;
 
   // Of the current round.
   private Sample sample = new Sample();
@@ -108,6 +125,10 @@ final class ConcurrencyLimit {
     return longReads;
   }
 
+  boolean isFlowing() {
+    return lastWaitNanos > 0 && lastWaitNanos <= FLOWING_NANOS;
+  }
+
   boolean isProbing() {
     return round == Round.DRAIN || round == Round.MEASURE;
   }
@@ -129,11 +150,13 @@ final class ConcurrencyLimit {
 
   synchronized void report(Sample own, long epochMillis) {
     sample.add(own);
+    long probeMillis =
+        cycleMillis() * (lastWaitNanos > FAR_TOO_LONG * leastWaitNanos ? 1 : CYCLES_A_PROBE);
     boolean probes =
         round == Round.USUAL
-            && queueStands
+            && (queueStands || isCrowded())
             && lastWaitNanos > SHORT_NANOS
-            && epochMillis / cycleMillis() != roundStartMillis / cycleMillis();
+            && epochMillis / probeMillis != roundStartMillis / probeMillis;
     // Waits that have become far shorter must not sit out the long rounds of a probe.
     long millis =
         sample.steps < LEAST_STEPS
@@ -156,20 +179,26 @@ final class ConcurrencyLimit {
     }
   }
 
+  /** Such a proxy joins a probe even if it has no queue, or it would spoil those of the others. */
+  private boolean isCrowded() {
+    return lastWaitNanos > Math.max(WAIT_PER_LEAST * SHORT_NANOS, CROWDED * leastWaitNanos);
+  }
+
   private void endRound(long epochMillis) {
     double waitNanos =
         sample.steps == 0 ? lastWaitNanos : (double) sample.waitedNanos / sample.steps;
     round =
         switch (round) {
           case USUAL -> {
-            review(waitNanos);
+            review(waitNanos, epochMillis - roundStartMillis);
             longReads.review(waitNanos, sample.steps, queueStands, roundStartMillis, epochMillis);
             yield Round.USUAL;
           }
           case DRAIN -> Round.MEASURE;
           case MEASURE -> {
             // If it has halved the waits, the crowd was their cause, and no more of it is wanted.
-            double rise = 2 * waitNanos > lastWaitNanos ? LEAST_RISE_A_PROBE : 1;
+            crowdProven = 2 * waitNanos <= lastWaitNanos;
+            double rise = crowdProven ? 1 : LEAST_RISE_A_PROBE;
             leastWaitNanos =
                 limit <= LEAST ? waitNanos : Math.min(waitNanos, rise * leastWaitNanos);
             yield Round.REFILL;
@@ -179,17 +208,25 @@ final class ConcurrencyLimit {
   }
 
   /**
-   * A stall makes a round or two slow, and does not lower it, since the queue that it leaves must
-   * be worked off. Proxies that share the nodes scale their limits alike, so only what is added
-   * evens them out.
+   * A queue that is not refused does not lower it, since that queue must be worked off. Proxies
+   * that share the nodes scale their limits alike, so only what is added evens them out.
    */
-  private void review(double waitNanos) {
-    double rise = sample.refused ? 1 : LEAST_RISE_A_ROUND;
-    leastWaitNanos = Math.max(SHORT_NANOS, Math.min(waitNanos, rise * leastWaitNanos));
+  private void review(double waitNanos, long millis) {
+    crowdProven = crowdProven && isCrowded();
+    double rise = crowdProven || leastWaitNanos >= LONGEST_UNPROBED_NANOS ? 1 : LEAST_RISE_A_ROUND;
+    // In an overload only probes are believed, or each lucky round would undo the last of them.
+    double foundNanos =
+        sample.refused && Double.isFinite(leastWaitNanos)
+            ? leastWaitNanos
+            : Math.min(waitNanos, rise * leastWaitNanos);
+    leastWaitNanos = Math.max(SHORT_NANOS, foundNanos);
     double allowedNanos = WAIT_PER_LEAST * leastWaitNanos;
-    cut = waitNanos > allowedNanos && lastWaitNanos > allowedNanos ? FIRST_CUT * cut : FIRST_CUT;
-    boolean mayBeStall = sample.queued && !sample.refused && cut >= FIRST_CUT * FIRST_CUT;
-    double floor = mayBeStall ? limit : Math.max(cut * limit, sample.refused ? LEAST : FIRST);
+    double kept =
+        StrictMath.pow(0.5, (double) Math.clamp(millis, 0, cycleMillis()) / HALVING_MILLIS);
+    double floor =
+        sample.queued && !sample.refused
+            ? limit
+            : Math.max(kept * limit, sample.refused ? LEAST : FIRST);
     double fitting = allowedNanos / waitNanos * (double) sample.places / sample.steps;
     limit = Math.min(most, Math.max(floor, fitting + Math.sqrt(fitting) / 2));
     lastWaitNanos = waitNanos;

@@ -11,12 +11,19 @@ final class OverloadDetector {
   static final long STANDING_NANOS = MILLISECONDS.toNanos(1500);
   private static final long CALM_NANOS = MILLISECONDS.toNanos(500);
 
+  private final long calmNanos;
   private long sinceNanos;
   private long lastRefusalNanos;
 
   OverloadDetector(long nowNanos) {
+    this(nowNanos, CALM_NANOS);
+  }
+
+  /** Takes how long after a refusal the overload ends. */
+  OverloadDetector(long nowNanos, long calmNanos) {
+    this.calmNanos = calmNanos;
     sinceNanos = nowNanos;
-    lastRefusalNanos = nowNanos - CALM_NANOS;
+    lastRefusalNanos = nowNanos - calmNanos;
   }
 
   /** The queue was empty until now. */
@@ -33,7 +40,11 @@ final class OverloadDetector {
     return nowNanos - sinceNanos >= STANDING_NANOS || hasJustRefused(nowNanos);
   }
 
+  long stoodNanos(long nowNanos) {
+    return nowNanos - sinceNanos;
+  }
+
   boolean hasJustRefused(long nowNanos) {
-    return nowNanos - lastRefusalNanos < CALM_NANOS;
+    return nowNanos - lastRefusalNanos < calmNanos;
   }
 }

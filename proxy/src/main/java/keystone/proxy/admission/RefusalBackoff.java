@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Spaces out one loop's refusals, by leaving each refused connection unanswered for a while. A
- * refusal costs half as much as a query, so clients that come straight back would otherwise take
- * the whole loop.
+ * Spaces out one loop's refusals that no {@link RefusalBudget} covers, by leaving each refused
+ * connection unanswered for a while. A refusal costs half as much as a query, so clients that come
+ * straight back would otherwise take the whole loop.
  */
 final class RefusalBackoff {
   private static final long SPACING_NANOS = MICROSECONDS.toNanos(400);
@@ -29,7 +29,7 @@ final class RefusalBackoff {
     overShare = true;
   }
 
-  /** That refusal is of a write that was admitted, and its client's reads need the connection. */
+  /** That refusal was within the budget, or its client's reads need the connection. */
   void excuse() {
     excused = true;
   }

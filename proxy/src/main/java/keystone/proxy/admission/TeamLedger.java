@@ -30,6 +30,7 @@ public final class TeamLedger {
   private final Supplier<Settings> source;
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final AtomicLong reviewedAtNanos;
+  private final Backlog backlog;
   private Ceiling ceiling = new Ceiling(1);
   private int loops;
   private @Nullable ConcurrencyLimit concurrency;
@@ -98,6 +99,7 @@ public final class TeamLedger {
   public TeamLedger(Loop clock, Supplier<Settings> source) {
     this.source = source;
     this.clock = clock;
+    this.backlog = new Backlog(clock.nowNanos());
     this.reviewedAtNanos = new AtomicLong(clock.nowNanos());
   }
 
@@ -129,6 +131,10 @@ public final class TeamLedger {
     ceiling = new Ceiling(++loops);
     concurrency = concurrency == null ? new ConcurrencyLimit(maxRunning) : concurrency;
     return concurrency;
+  }
+
+  Backlog backlog() {
+    return backlog;
   }
 
   synchronized TeamAccount account(String name) {

@@ -308,6 +308,7 @@ public final class TransactionMeter implements Meter {
   /** Ends the transaction's account. */
   public void close() {
     closed = true;
+    ledger.backlog().noteEnded();
     cpuNanos += writeNanos;
     long nowNanos = loop.nowNanos();
     addOwnWork(nowNanos);

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a client is told of an overload. Each is a label of the metric {@code proxy_refusals}. */
 public enum Refusal {
-  /** So many waited for a place that it was refused on arrival. */
-  QUEUE_FULL,
   /** It waited for a place, in a queue that was not being worked off. */
   QUEUE_WAIT,
   TEAM_SHARE,

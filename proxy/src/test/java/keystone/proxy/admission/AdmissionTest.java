@@ -41,6 +41,28 @@ class AdmissionTest {
   }
 
   @Test
+  void aFullLoopSpendsLittleOnRefusals() {
+    offer(10, 3000);
+    lane.forget();
+    offer(10, 1000);
+    assertThat(lane.refusals.size()).as("with time to spare").isGreaterThan(8500);
+
+    Runnable full =
+        () -> {
+          lane.loop.addCpuNanos(1_000_000);
+          for (int i = 0; i < 10; i++) {
+            lane.start("busy", 100, 0);
+          }
+        };
+    lane.eachMillisecond(1000, full);
+    lane.forget();
+    lane.eachMillisecond(1000, full);
+
+    assertThat(lane.refusals.size()).isBetween(900, 1100);
+    assertThat(lane.latenciesOf("busy")).hasSizeGreaterThan(950).allMatch(millis -> millis <= 25);
+  }
+
+  @Test
   void whatAStallPiledUpDoesNotWaitBehindLaterArrivals() {
     offer(200, 1);
     for (int i = 0; i < 300; i++) {

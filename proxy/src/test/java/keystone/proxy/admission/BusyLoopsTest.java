@@ -35,8 +35,8 @@ final class BusyLoopsTest {
 
     offer(18, 10_000);
 
-    assertThat(servedMillis.size()).isGreaterThan(140_000);
-    assertThat(servedMillis.stream().filter(millis -> millis > 125).count())
+    assertThat(servedMillis.size()).isGreaterThan(155_000);
+    assertThat(servedMillis.stream().filter(millis -> millis > 250).count())
         .isLessThan(servedMillis.size() / 100);
   }
 
@@ -61,6 +61,7 @@ final class BusyLoopsTest {
         ready = new ArrayList<>();
         double luck = Math.exp(0.5 * random.nextGaussian());
         turnEndNanos = lane.loop.nowNanos() + (long) (luck * due.size() * EVENT_NANOS);
+        lane.loop.addCpuNanos((turnEndNanos - lane.loop.nowNanos()) / loops.size());
         due.forEach(lane.loop::execute);
       }
     }
