@@ -55,14 +55,31 @@ Here it is about 0.7, which gives 42%. **So where the proxy's own CPU is what is
 | Joining probes | p99 with trips of 35 ms | 421 | 164 |
 | The budget | Busy loops | 16,168, 199 | 15,702, 204 |
 
-The model shows no gain for the budget, and real processes do: see below. The bound of 50 ms was not shown to gain anything by itself.
+The model shows no gain for the budget. Real processes with a full proxy do, as the failed attempts below show. Rows with a p99 of 164 are from just before the last change, which made that 178. The bound of 50 ms was not shown to gain anything by itself.
 
 ### On real processes
 
 `recent` at size 0.5 on 4 cores, with 8,192 connections. The machine was crowded, and the same build's peak moved between 11,000 and 15,000 a second from run to run. Each figure is from one run of 10 to 20 s that
 began from idle, so it includes an onset of 1.5 s. *Late* is over 250 ms, answered or refused.
 
-The figures follow.
+| What is short | Offered a second | Before: served, late, p99 in ms | Now |
+|---|---|---|---|
+| Nothing: near the peak | 11,000 | 10,556 with 7,096 refused, 9%, 643 | All, none, 72 |
+| | 13,000 | 11,627 with 25,440 refused, 17%, 1,012 | All, 1.6%, 262 |
+| The proxy | 16,000 | 10,202, 92%, 5,046 | 11,177, 96%, 5,243 |
+| The nodes and members, put on one core | 6,000 | 3,318, 51%, 1,851 | 2,512, 26%, 1,253 |
+| | 7,500 | 4,990, 34%, 1,286 | 4,051, 15%, 1,004 |
+| | 9,000 | 6,011, 50%, 1,720 | 2,374, 17%, 1,335 |
+| | 11,000 | 2,591, 99%, a miss | 3,589, 24%, 1,270 |
+| | 30,000 | 4,104, 99%, a miss | 4,401, 99%, a miss |
+| Nothing: the proxy is paused for 2 s | 6,000 | 8,572 refused | None |
+| Nothing: everything is paused for 1 s | 9,000 | 30,086 refused | None |
+
+The first two rows may owe much to a quieter machine: a build between the two refused 8,270 and 23,395 there. **Neither aim was met on real processes.** With the nodes on one core, the median request ends in under 100 ms,
+where it took 0.1 to 5.7 s, but 15 to 26% are late, mostly in the onset. That build between had 0.8% and 3.6% late at 9,000 and 11,000, and served 3,823 and 3,934. It applied the surge rule from idle too.
+
+**Less was served in three of those five rows.** That core's capacity swung between 1,400 and 7,900 a second within runs, and the offered rates were up to several times it. But the loss may be real: such nodes get
+cheaper with every statement added, and the old limit crept up to use that, at the price of late answers. Small and the Peak shape were not run with this change.
 
 ## What failed, and wrong guesses
 
@@ -91,3 +108,5 @@ The figures follow.
 
 The proxy that got requests while out of the routing table was [the benchmark's doing](bugs/041-f2-the-benchmark-misreported.md). And a proxy does use all of its loops before it refuses: each review that finds
 a queue adds one, and every trace of lasting refusals had all of them equally busy.
+
+In a profile of `recent` at 8,000 a second, the loops spent 23% in system calls, 16% on answers to clients, 15% running queries and 7% switching fibers. No method of ours took over 1.2% by itself, so no CPU was cut.
