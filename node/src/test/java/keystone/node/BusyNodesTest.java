@@ -32,12 +32,14 @@ final class BusyNodesTest {
   }
 
   @Test
-  void oneThatKeepsStallingStaysBenched() {
+  void oneThatKeepsStallingIsSoonBenchedAndStaysSo() {
     ledger.keepWriting(8);
     work(50);
     cluster.runFor(5_000);
     Machine stalling = cluster.primaryOf(0);
-    stall(stalling, 150);
+    for (int stalls = 0; stalls < 5; stalls++) {
+      stall(stalling, 60);
+    }
 
     for (int stalls = 0; stalls < 40; stalls++) {
       assertThat(isBenched(stalling)).as("after %d more stalls", stalls).isTrue();

@@ -17,6 +17,8 @@ import keystone.wire.health.Thresholds;
  * peers, since a write waits for it just as for them.
  */
 final class Complaints {
+  /** Arrears include the time for which an answer may be owed before it is late. */
+  private static final long HEAD_START_NANOS = 2 * Thresholds.WRITE_MARGIN_NANOS;
 
   private final Primaries node;
   private final Loop loop;
@@ -86,14 +88,18 @@ final class Complaints {
     }
   }
 
-  /** Keeping a node benched costs nothing, and one that is not complained of returns (P10i). */
+  /**
+   * Keeping a node benched costs nothing, and one that is not complained of returns. Stalls that
+   * come one upon another count together (P10i).
+   */
   private boolean isToBlame(int id, PeerHealth peer) {
     long nowNanos = loop.nowNanos();
+    long patienceNanos = node.image().node(id).isBenched() ? 0 : load.patienceNanos();
+    long mostArrearsNanos =
+        shortage.isOn() ? shortage.inexcusableArrearsNanos() : patienceNanos + HEAD_START_NANOS;
     return peer.isOverdue()
-        && (peer.lateNanos(nowNanos)
-                >= shortage.patienceNanos(
-                    node.image().node(id).isBenched() ? 0 : load.patienceNanos())
-            || peer.arrearsNanos(nowNanos) >= shortage.inexcusableArrearsNanos());
+        && (peer.lateNanos(nowNanos) >= shortage.patienceNanos(patienceNanos)
+            || peer.arrearsNanos(nowNanos) >= mostArrearsNanos);
   }
 
   /**
