@@ -14,7 +14,6 @@ import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -72,7 +71,7 @@ class ShortReadTest {
     List<Message> sent = new ArrayList<>();
     Peer proxy = new Proxy(sent, 0, room);
     SimCluster.Machine backup = cluster.backupOf(0, 1);
-    Receiver service = backup.node.newReadService(backup.process, backup.process, backup.process);
+    Receiver service = backup.node.newReadService(backup.process, backup.process);
     for (long id = 0; id < 3; id++) {
       deliver(service, proxy, requestFor(1).apply(id));
     }
@@ -92,7 +91,7 @@ class ShortReadTest {
   void eachRefusalIsCountedUnderItsCause() {
     write(1, 100);
     SimCluster.Machine backup = cluster.backupOf(0, 1);
-    Receiver service = backup.node.newReadService(backup.process, backup.process, backup.process);
+    Receiver service = backup.node.newReadService(backup.process, backup.process);
     MemoryLedger.Share room = new MemoryLedger(1 << 20).newShare(0);
     Read read = requestFor(1).apply(1L);
     deliver(service, new Proxy(new ArrayList<>(), 0, room), read);
@@ -109,7 +108,7 @@ class ShortReadTest {
     write(1, 100);
     SimCluster.Machine backup = cluster.backupOf(0, 1);
     HeldLoop helper = new HeldLoop(backup.process);
-    backup.node.newReadService(helper, helper, backup.process);
+    backup.node.newReadService(helper, backup.process);
     Proxy proxy = burst(backup, 10_000);
     assertThat(proxy.sent).hasSizeBetween(10, 200);
 
@@ -155,26 +154,6 @@ class ShortReadTest {
     assertThat(leaves.sent).hasSize(answered).hasSizeLessThan(500);
   }
 
-  @Test
-  void aLongScanKeepsNoShortReadWaitingAtTheReadAddress() {
-    write(100, 1);
-    SimCluster.Machine backup = cluster.backupOf(0, 1);
-    HeldLoop scanLoop = new HeldLoop(backup.process);
-    Receiver service = backup.node.newReadService(backup.process, scanLoop, backup.process);
-    Proxy proxy = new Proxy(new ArrayList<>(), 0, new MemoryLedger(1 << 30).newShare(0));
-    Read fetch = requestFor(1).apply(3L);
-    deliver(service, proxy, scanLike(fetch));
-    deliver(service, proxy, fetch);
-    cluster.runFor(100);
-    assertThat(proxy.sent).hasSize(2).last().matches(ShortReadTest::hasOneRow);
-    assertThat(proxy.sent.getFirst())
-        .isInstanceOfSatisfying(SetAside.class, notice -> assertThat(notice.queued()).isTrue());
-
-    scanLoop.runTasks();
-    cluster.runFor(100);
-    assertThat(((ReadReply) proxy.sent.getLast()).rows().size()).isEqualTo(100);
-  }
-
   /** Gives the core loop so many reads in one turn, each of which seems to take some time. */
   private Proxy burst(SimCluster.Machine machine, int count) {
     Function<Long, Read> reads = requestFor(1);
@@ -189,23 +168,6 @@ class ShortReadTest {
 
   private static boolean hasOneRow(Message message) {
     return message instanceof ReadReply reply && reply.rows().size() == 1;
-  }
-
-  private static Read scanLike(Read other) {
-    return new Read(
-        other.requestId() + 1,
-        other.version(),
-        0,
-        1000,
-        false,
-        new ReadSpec.Scan(0, List.of(), Limit.NONE, Projection.EVERYTHING),
-        ReadInput.NONE,
-        new int[] {0},
-        other.process(),
-        other.serials(),
-        Map.of(),
-        List.of(),
-        ReadCursor.START);
   }
 
   private static Map<String, Double> refusalsOf(SimCluster.Machine machine) {

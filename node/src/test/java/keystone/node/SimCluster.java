@@ -112,7 +112,7 @@ final class SimCluster {
       try {
         StorageNode started = new StorageNode(host, profile, DIRECTORY, settings);
         started.replicas().agendas().checkSleepers();
-        run.listen(profile.readAddress(), started.newReadService(run, run, run));
+        run.listen(profile.readAddress(), started.newReadService(run, run));
         started.start(profile.coreAddress());
         return started;
       } catch (IOException e) {

@@ -34,6 +34,9 @@ public final class CoreLoad {
   /** The share of its time that the core loop was occupied, in which each tick counts for half. */
   private double coreShare;
 
+  /** What all the loops have taken since the core loop was last found full. */
+  private double apartNanos;
+
   /** The CPU time of the core loop, and of the read loops in all. */
   public record Meter(LongSupplier coreNanos, LongSupplier readNanos) {
     /** For loops whose work takes no time. */
@@ -78,17 +81,21 @@ public final class CoreLoad {
     coreShare = (coreShare + (double) tookNanos / (double) Math.max(1, elapsedNanos)) / 2;
     // Back on the core loop, reads would be held up as much as its own work is.
     double stretch = coreWorkNanos == 0 ? 1 : (double) tookNanos / (double) coreWorkNanos;
-    double apartNanos = (double) tookNanos + stretch * (double) readWorkNanos;
-    // Together on one loop, reads and writes take about two thirds of what they take apart.
-    if (coreShare > FULL_SHARE || (busy && apartNanos > (double) elapsedNanos)) {
+    apartNanos += (double) tookNanos + stretch * (double) readWorkNanos;
+    long sinceFullNanos = nowNanos - fullAtNanos;
+    if (coreShare > FULL_SHARE) {
       full();
-    } else if (busy && nowNanos - fullAtNanos >= CALM_NANOS) {
-      busy = false;
+    } else if (busy && sinceFullNanos >= CALM_NANOS) {
+      // Together on one loop, reads and writes take about two thirds of what they take apart.
+      busy = apartNanos > (double) sinceFullNanos;
+      fullAtNanos = nowNanos;
+      apartNanos = 0;
     }
   }
 
   private void full() {
     busy = true;
+    apartNanos = 0;
     fullAtNanos = loop.nowNanos();
   }
 }

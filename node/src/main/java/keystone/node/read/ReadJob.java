@@ -1,8 +1,6 @@
 package keystone.node.read;
 
 import java.util.concurrent.TimeUnit;
-import keystone.model.read.Limit;
-import keystone.model.read.ReadSpec;
 import keystone.runtime.MemoryLedger.Claim;
 import keystone.store.read.ReadTask;
 import keystone.wire.Peer;
@@ -57,16 +55,6 @@ final class ReadJob {
   /** A probe asks whether the loop is alive, and has no targets. */
   boolean isProbe() {
     return read.serials().length == 0;
-  }
-
-  /** One with a filter or a limit may be a mere lookup, until it outlasts its first attempt. */
-  boolean isLongScan() {
-    ReadSpec spec = read.spec();
-    return spec.isScan()
-        && (task.hasRun()
-            || read.cursor().within().length > 0
-            || read.background()
-            || (spec.filters().isEmpty() && spec.limit().equals(Limit.NONE)));
   }
 
   boolean isOverdue(long nowNanos) {

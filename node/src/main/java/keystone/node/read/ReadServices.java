@@ -4,7 +4,7 @@ import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.Receiver;
 
-/** A node's {@link ReadService}s, one on each loop, and which of them helps which (R13). */
+/** A node's {@link ReadService}s, one on each loop (R13). */
 public final class ReadServices {
   final NodeParts node;
   final WarmUp warmUp;
@@ -29,12 +29,11 @@ public final class ReadServices {
   }
 
   /**
-   * Returns what takes reads at the read address, on one more loop. That loop helps the core loop,
-   * and leaves long scans to the other. Call it before the core loop is given any read.
+   * Returns what takes reads at the read address, on one more loop, which also helps the core loop.
+   * Call it before the core loop is given any read.
    */
-  public Receiver add(Loop readLoop, Loop scanLoop) {
+  public Receiver add(Loop readLoop) {
     ReadService reads = new ReadService(readLoop, this, false);
-    reads.addHelper(new ReadService(scanLoop, this, false));
     core.addHelper(reads);
     return reads;
   }

@@ -65,6 +65,17 @@ class CoreLoadTest {
     assertThat(load.isBusy()).isFalse();
   }
 
+  @Test
+  void oneBadTickInASecondDoesNotKeepReadsAway() {
+    work(3, 100, 0);
+    work(5, 30, 30);
+    stretchPercent = 200;
+    work(1, 30, 30);
+    stretchPercent = 100;
+    work(4, 30, 30);
+    assertThat(load.isBusy()).isFalse();
+  }
+
   /** Passes tenths of a second, with these percentages of a loop. */
   private void work(int tenths, int corePercent, int readPercent) {
     for (int tenth = 0; tenth < tenths; tenth++) {

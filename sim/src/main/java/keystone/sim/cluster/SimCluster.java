@@ -350,7 +350,7 @@ public final class SimCluster {
             new Address(machine.name(), READ_PORT));
     try {
       StorageNode node = new StorageNode(host, profile, directory, nodeSettings);
-      process.listen(profile.readAddress(), node.newReadService(process, process, process));
+      process.listen(profile.readAddress(), node.newReadService(process, process));
       node.start(profile.coreAddress());
       machine.onStop(node::handOver);
       booted.put(machine.name(), new Booted(process, node));

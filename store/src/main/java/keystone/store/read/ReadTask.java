@@ -50,10 +50,6 @@ public final class ReadTask {
     besideTeams = true;
   }
 
-  public boolean hasRun() {
-    return attempts > 0;
-  }
-
   /** Makes it answer in one short chunk, since its thread also takes the node's writes. */
   public void yieldToWrites(BooleanSupplier timeIsUp) {
     isTimeUp = timeIsUp;
