@@ -81,6 +81,19 @@ where it took 0.1 to 5.7 s, but 15 to 26% are late, mostly in the onset. That bu
 **Less was served in three of those five rows.** That core's capacity swung between 1,400 and 7,900 a second within runs, and the offered rates were up to several times it. But the loss may be real: such nodes get
 cheaper with every statement added, and the old limit crept up to use that, at the price of late answers. Small and the Peak shape were not run with this change.
 
+## Two of those changes were taken back
+
+The figures above are with all seven. They had needed looser limits in `ConcurrencyLimitTest` and `BusyLoopsTest`: p99s of 100 to 250 ms for 50 to 150, and twice as many statements at once. The reviewer put the
+old limits back, and changed the system until they held:
+
+| Change | Why it went |
+|---|---|
+| The higher limit | It bought 4% of throughput in a model, for twice the latency of everything that is served in an overload |
+| The surge rule | With the old limit it refused 1,514 statements of a load that the nodes could serve, before the limit had risen to it. It was tuned to pass only beside the higher limit |
+
+Rarer probes then learned too slowly that trips had become long, and 9,386 statements were refused. A probe may now double the least wait, where it could add half. Probing in every cycle until a crowd is proven was tried
+first, and failed four tests. Without the surge rule, 2.4% of a 30 s overload with trips of 35 ms end late, at its start. That is a known issue, with its test. [The runs at the peak](peak.md) are with this form.
+
 ## What failed, and wrong guesses
 
 | Attempt | Result |
@@ -100,9 +113,9 @@ cheaper with every statement added, and the old limit crept up to use that, at t
 - **Cold code.** The optimizing compiler gets only idle time, so a cluster that is overloaded from its start stays slow. In the warm-up that we traced, the cores were full and the refusals were of a true excess.
   A cold crowd's wait is still taken for the least, and sign-ins are unchanged.
 - **A small pool.** With fewer connections than the limit, the excess waits where no proxy can see it.
-- **An overload that begins from idle, or by a loss of capacity,** still queues for 1.5 s.
+- **The start of an overload** still queues for 1.5 s.
 
-**The cost.** What is served in an overload waits about 75 ms, where it waited 30. A refusal comes after 50 ms, not 10. A surge that would have ended within 1.5 s may now be refused.
+**The cost.** A refusal comes after 50 ms, not 10.
 
 ## Two other questions
 

@@ -9,6 +9,6 @@
 **Fix.** Refusals are paid from a loop's spare time, the limit follows the best recent throughput, and a stall's backlog is counted and worked off. [The design's entry](../refusing-the-excess.md) has the options, what failed,
 and what is left: a proxy whose own CPU is full still answers late.
 
-**Cost.** What is served in an overload waits about 75 ms, where it waited 30.
+**Cost.** A refusal comes after a wait of 50 ms, where it came after 10.
 
 **Tests.** `PooledClientTest`, and `AdmissionTest.aFullLoopSpendsLittleOnRefusals`.

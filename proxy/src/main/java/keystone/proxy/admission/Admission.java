@@ -24,9 +24,6 @@ public final class Admission {
   /** Longer than a full loop's turn, whose arrivals come all at once. */
   private static final long OVERLOADED_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
-  /** A queue that more traffic has made, and no stall, is an overload this soon. */
-  private static final long SURGE_NANOS = MILLISECONDS.toNanos(400);
-
   /** An overload outlasts a lull, or it would begin again with a long queue. */
   private static final long CALM_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -177,17 +174,8 @@ public final class Admission {
   }
 
   private boolean isOverload(OverloadDetector line, long nowNanos) {
-    if (line.hasJustRefused(nowNanos)) {
-      return true;
-    }
-    long stoodNanos = line.stoodNanos(nowNanos);
-    if (stoodNanos < SURGE_NANOS || backlog.explainsQueue(nowNanos)) {
-      return false;
-    }
-    return line.isOverload(nowNanos)
-        || (trend.isSurge(queue.size(), stoodNanos)
-            && concurrency.isFlowing()
-            && backlog.keepsUsualRate());
+    return line.hasJustRefused(nowNanos)
+        || (line.isOverload(nowNanos) && !backlog.explainsQueue(nowNanos));
   }
 
   private static final class Waiter {

@@ -71,14 +71,6 @@ final class Backlog {
   }
 
   /**
-   * Whether it serves as many as usual, so that a queue means that more are coming. A proxy that
-   * was idle has no usual rate, and has yet to reach its speed.
-   */
-  synchronized boolean keepsUsualRate() {
-    return owed == 0 && calmReviews == REVIEWS_IN_MEAN;
-  }
-
-  /**
    * Call it several times in {@link #REVIEW_NANOS} for as long as it returns true. A late call then
    * shows that the proxy was paused, and not idle.
    */

@@ -24,7 +24,7 @@ final class ConcurrencyLimit {
   private static final int LEAST = 8;
 
   /** Any shorter mean wait counts as this, since a few times as long is still on time. */
-  private static final double SHORT_NANOS = 30e6;
+  static final double SHORT_NANOS = 12e6;
 
   /**
    * Only a probe makes the least wait longer than this. Otherwise an overload that has all of its
@@ -41,7 +41,7 @@ final class ConcurrencyLimit {
   private static final double LEAST_RISE_A_ROUND = 1.015;
 
   /** A probe that other loops have missed still meets their crowd. */
-  private static final double LEAST_RISE_A_PROBE = 1.5;
+  private static final double LEAST_RISE_A_PROBE = 2;
 
   private static final double HALVING_MILLIS = 1_500;
 
@@ -50,9 +50,6 @@ final class ConcurrencyLimit {
 
   private static final double CROWDED = 0.6 * WAIT_PER_LEAST;
   private static final double FAR_TOO_LONG = 1.5 * WAIT_PER_LEAST;
-
-  /** A cluster whose mean wait is longer is cold or stalled, and has not shown what it can do. */
-  private static final double FLOWING_NANOS = 200e6;
 
   private static final int LEAST_STEPS = 32;
   private static final int LEAST_ROUNDS_A_CYCLE = 8;
@@ -123,10 +120,6 @@ final class ConcurrencyLimit {
 
   LongReadPace longReads() {
     return longReads;
-  }
-
-  boolean isFlowing() {
-    return lastWaitNanos > 0 && lastWaitNanos <= FLOWING_NANOS;
   }
 
   boolean isProbing() {

@@ -16,9 +16,6 @@ final class LongReadPace {
   /** A read that has caused this much work is no traversal, and yields to those. */
   private static final long LONG_READ_NANOS = 4 * TransactionMeter.LATE_NANOS;
 
-  /** Any shorter mean wait of short statements counts as this. */
-  private static final double SHORT_NANOS = 12e6;
-
   private static final double FIRST_CORES = 1;
   private static final double LEAST_CORES = 0.25;
   private static final double WAIT_PER_USUAL = 1.3;
@@ -30,7 +27,7 @@ final class LongReadPace {
   private final LongReadQueue queue = new LongReadQueue();
   private volatile long headStartNanos = LONG_READ_NANOS;
   private double cores = FIRST_CORES;
-  private double usualWaitNanos = SHORT_NANOS;
+  private double usualWaitNanos = ConcurrencyLimit.SHORT_NANOS;
   private double usedCores;
   private long workNanos;
   private long busyUntilMillis;
@@ -53,7 +50,8 @@ final class LongReadPace {
     boolean working = toMillis < workingUntilMillis;
     // A wait that is still long at the least pace has another cause.
     if (!crowded && (!working || cores == LEAST_CORES || waitNanos < usualWaitNanos)) {
-      double counted = Math.clamp(waitNanos, SHORT_NANOS, WAIT_PER_USUAL * usualWaitNanos);
+      double counted =
+          Math.clamp(waitNanos, ConcurrencyLimit.SHORT_NANOS, WAIT_PER_USUAL * usualWaitNanos);
       usualWaitNanos += (counted - usualWaitNanos) / ROUNDS_IN_USUAL;
     }
     double most = crowded ? DEEPEST_CUT : STEEPEST_RISE;

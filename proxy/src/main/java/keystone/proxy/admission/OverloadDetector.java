@@ -40,10 +40,6 @@ final class OverloadDetector {
     return nowNanos - sinceNanos >= STANDING_NANOS || hasJustRefused(nowNanos);
   }
 
-  long stoodNanos(long nowNanos) {
-    return nowNanos - sinceNanos;
-  }
-
   boolean hasJustRefused(long nowNanos) {
     return nowNanos - lastRefusalNanos < calmNanos;
   }

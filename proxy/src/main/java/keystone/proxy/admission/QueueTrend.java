@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /** Whether a queue is being worked off, which decides from which end it is served. */
 final class QueueTrend {
   private static final long LATE_NANOS = MILLISECONDS.toNanos(30);
-  private static final long LONG_NANOS = MILLISECONDS.toNanos(75);
   private static final long HOPELESS_NANOS = MILLISECONDS.toNanos(150);
   private static final int ADMISSIONS_A_LOOK = 32;
   private static final int JITTER = 64;
@@ -33,17 +32,9 @@ final class QueueTrend {
   boolean prefersNewest(int length, long oldestWaitNanos) {
     admissionsSincePeak = length >= peakLength ? 0 : admissionsSincePeak + 1;
     peakLength = Math.max(peakLength, length);
+    boolean drains = peakLength - length > JITTER + admissionsSincePeak / ADMISSIONS_TO_GAIN_ONE;
     return (isGrowing(length) && oldestWaitNanos > LATE_NANOS)
-        || (!drains(length) && oldestWaitNanos > HOPELESS_NANOS);
-  }
-
-  /** Whether it is long for the rate at which it has been served, and is not being worked off. */
-  boolean isSurge(int length, long stoodNanos) {
-    return length > JITTER && length > admissions * LONG_NANOS / stoodNanos && !drains(length);
-  }
-
-  private boolean drains(int length) {
-    return peakLength - length > JITTER + admissionsSincePeak / ADMISSIONS_TO_GAIN_ONE;
+        || (!drains && oldestWaitNanos > HOPELESS_NANOS);
   }
 
   private boolean isGrowing(int length) {

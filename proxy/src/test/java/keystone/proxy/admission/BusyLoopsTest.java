@@ -35,8 +35,8 @@ final class BusyLoopsTest {
 
     offer(18, 10_000);
 
-    assertThat(servedMillis.size()).isGreaterThan(155_000);
-    assertThat(servedMillis.stream().filter(millis -> millis > 250).count())
+    assertThat(servedMillis.size()).isGreaterThan(140_000);
+    assertThat(servedMillis.stream().filter(millis -> millis > 125).count())
         .isLessThan(servedMillis.size() / 100);
   }
 

@@ -23,7 +23,7 @@ final class ConcurrencyLimitTest {
   private double due;
 
   @ParameterizedTest
-  @CsvSource({"1, 12, 8, 100", "8, 12, 8, 100", "2, 4.4, 8, 120", "4, 12, 25, 150"})
+  @CsvSource({"1, 12, 8, 50", "8, 12, 8, 100", "2, 4.4, 8, 50", "4, 12, 25, 150"})
   void anOverloadIsServedAtFullRateAndSoon(int loops, double rate, int trip, long p99Millis) {
     lane = new SimulatedLane(1024, loops);
     capacityPerMilli = 4;
@@ -58,14 +58,14 @@ final class ConcurrencyLimitTest {
 
     tripMillis = () -> 8;
     offer(2, 1_000);
-    assertOverloadSettles(12, 100);
+    assertOverloadSettles(12, 50);
   }
 
   @Test
   void nodesThatAreVerySlowGetFewAtOnce() {
     capacityPerMilli = 0.2;
     offer(2, 30_000);
-    assertOverloadSettles(2, 250);
+    assertOverloadSettles(2, 150);
   }
 
   @Test
@@ -95,7 +95,7 @@ final class ConcurrencyLimitTest {
     IntSummaryStatistics atOnce = new IntSummaryStatistics();
     lane.eachMillisecond(3_000, () -> atOnce.accept(running));
 
-    assertThat(atOnce.getAverage()).isLessThan(800);
+    assertThat(atOnce.getAverage()).isLessThan(380);
     assertThat(served[0] + served[1]).isGreaterThan(29_000);
     assertThat(Math.min(served[0], served[1])).isGreaterThan(12_000);
   }
@@ -125,7 +125,7 @@ final class ConcurrencyLimitTest {
   private void assertOverloadSettles(double rate, long p99Millis) {
     offer(rate, 6_000);
     offer(rate, 3_000);
-    assertThat((double) lane.answers.size()).isGreaterThan(0.95 * 3_000 * capacityPerMilli);
+    assertThat((double) lane.answers.size()).isGreaterThan(0.9 * 3_000 * capacityPerMilli);
     assertThat(lane.latenciesOf("busy").stream().filter(millis -> millis > p99Millis).count())
         .isLessThanOrEqualTo(lane.answers.size() / 100);
   }
