@@ -12,3 +12,8 @@ and what is left: a proxy whose own CPU is full still answers late.
 **Cost.** A refusal comes after a wait of 50 ms, where it came after 10.
 
 **Tests.** `PooledClientTest`, and `AdmissionTest.aFullLoopSpendsLittleOnRefusals`.
+
+## The fix made a bug
+
+The tester of the changes for speed paused a full proxy for 2 s. It then refused nothing for over 30 s while it served the newest first, so 355 of 600 statements hung for 20 s. A loop's turn counts as busy only when
+it ends, so the pause came into a span of 5 ms as negative idle time, and left the budget 80,000 refusals in debt. Idle time is now never negative. `RefusalBudgetTest` shows it.

@@ -38,7 +38,8 @@ final class RefusalBudget {
   void refill(long nowNanos, long totalBusyNanos, long waitedNanos) {
     double nanosEach = waitedNanos < BEHIND_NANOS ? NANOS_EACH : NANOS_EACH_IF_BEHIND;
     double nanos = (double) (nowNanos - atNanos);
-    double idleNanos = nanos - (double) (totalBusyNanos - busyNanos);
+    // A turn counts as busy only once it has ended, so a long one can exceed this span.
+    double idleNanos = Math.max(0, nanos - (double) (totalBusyNanos - busyNanos));
     refusals = Math.min(MOST, refusals + nanos / nanosEach + idleNanos / IDLE_NANOS_EACH);
     atNanos = nowNanos;
     busyNanos = totalBusyNanos;
