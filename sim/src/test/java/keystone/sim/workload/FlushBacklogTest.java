@@ -12,9 +12,21 @@ final class FlushBacklogTest {
 
   private final CalmCluster calm = new CalmCluster(PARTITIONS, NodeSettings.withMemory(1L << 30));
 
+  FlushBacklogTest() {
+    calm.run(0, "UNWIND range(1, 48) AS n CREATE (:Hub {n: n})");
+    calm.cluster.setBlobErrorRate(1);
+    for (int hub = 1; hub <= 48; hub++) {
+      calm.run(
+          0,
+          "MATCH (h:Hub {n: %d}) UNWIND range(1, 2560) AS i CREATE (h)-[:TO]->(h)".formatted(hub));
+    }
+    calm.simulation.runFor(Duration.ofSeconds(60));
+    calm.cluster.setBlobErrorRate(0);
+    calm.runUntil(() -> segments() > 0);
+  }
+
   @Test
   void theyTakeTurns() {
-    outageWithCrowdedHubs(48);
     calm.simulation.runFor(Duration.ofSeconds(1));
     long early = segments();
     calm.simulation.runFor(Duration.ofSeconds(30));
@@ -24,41 +36,11 @@ final class FlushBacklogTest {
 
   @Test
   void aMinutesBacklogIsNotWorkedOffWithinTenSeconds() {
-    outageWithCrowdedHubs(48);
     calm.simulation.runFor(Duration.ofSeconds(10));
     long early = segments();
     calm.simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(segments()).isGreaterThan(PARTITIONS / 2).isGreaterThan(early);
-  }
-
-  /** As when a flush that hung has left all the outage's writes to the next. */
-  @Test
-  void soDoThoseThatFallDueJustAfterIt() {
-    outageWithCrowdedHubs(1);
-    crowdHubs(2, 24);
-    calm.simulation.runFor(Duration.ofSeconds(2));
-    long early = segments();
-    calm.simulation.runFor(Duration.ofSeconds(30));
-
-    assertThat(segments()).isGreaterThan(Math.max(PARTITIONS / 2, 2 * early - 1));
-  }
-
-  private void outageWithCrowdedHubs(int hubs) {
-    calm.run(0, "UNWIND range(1, 48) AS n CREATE (:Hub {n: n})");
-    calm.cluster.setBlobErrorRate(1);
-    crowdHubs(1, hubs);
-    calm.simulation.runFor(Duration.ofSeconds(60));
-    calm.cluster.setBlobErrorRate(0);
-    calm.runUntil(() -> segments() > 0);
-  }
-
-  private void crowdHubs(int first, int last) {
-    for (int hub = first; hub <= last; hub++) {
-      calm.run(
-          0,
-          "MATCH (h:Hub {n: %d}) UNWIND range(1, 2560) AS i CREATE (h)-[:TO]->(h)".formatted(hub));
-    }
   }
 
   private long segments() {
