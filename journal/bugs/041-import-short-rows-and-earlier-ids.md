@@ -37,3 +37,10 @@
 **What stays.** An import by release 0.4.0 left no such name. It refused a bare `:ID` under a key, but not beside a unique constraint.
 
 **Tests.** `QuotingTest.aShortRowDoesNotExcuseItsQuote` and `EndPropertiesTest.aLaterImportDoesNotTakeSuchIdsForKeys`.
+
+## The first fix had ways round it
+
+The tester of this fix added one new vertex of the label to the later import, which then took the old ids for keys again and exited with 0. The check stood on only some of the paths that choose an id space.
+It now follows the choice, whatever made it, unless the ends name their property. `EndPropertiesTest.norDoesOneThatAddsVertices` shows it.
+
+The same tester loaded 50 short rows between two stray quotes as one cell, with ids such as `9f3a`. So what remains is not limited to two neighbouring rows.

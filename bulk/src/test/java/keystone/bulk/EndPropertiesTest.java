@@ -297,6 +297,25 @@ class EndPropertiesTest extends ImportFixture {
     assertThat(cluster.endsOfEdges("name")).containsExactly("'Bo'->'Ann'");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "id, E:A:A, from, to",
+    "id, E, :START_ID(A), :END_ID(A)",
+    "id:ID(A), E, :START_ID(A), :END_ID(A)",
+    "id:ID(B), E:A:A, :START_ID(B), :END_ID(B)"
+  })
+  void norDoesOneThatAddsVertices(String ids, String flag, String start, String end)
+      throws IOException {
+    declareKey("A", "id");
+    nodes("A=" + file("a.csv", ":ID(A),id:long,name\n0,1,Ann\n1,0,Bo\n"));
+    load();
+
+    nodes("A=" + file("more.csv", ids + ",name\n5,Cy\n"));
+    edges(flag + "=" + file("e.csv", start + "," + end + "\n0,1\n"));
+
+    assertRefusal().contains("an earlier import", "write A@id");
+  }
+
   @Test
   void anImportThatFailedLeavesNoDoubt() throws IOException {
     declareKey("A", "id");

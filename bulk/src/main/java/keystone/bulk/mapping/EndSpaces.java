@@ -61,6 +61,14 @@ final class EndSpaces {
       // The heading adds a property to the flag's label.
       return find(header, field, field.space());
     }
+    IdSpace space = choose(header, field, name, marked);
+    if (Target.parse(name).property == null) {
+      requireNoEarlierIds(header, field, space);
+    }
+    return space;
+  }
+
+  private IdSpace choose(Header header, Field field, String name, boolean marked) {
     IdSpace declared = declaredSpace(name);
     if (declared != null && marked) {
       return declared;
@@ -91,9 +99,6 @@ final class EndSpaces {
           List.of(
               usual,
               other != null ? other : new Naming(Kind.LOCAL, name, others.getFirst().name())));
-    }
-    if (marked || own.isEmpty()) {
-      requireNoEarlierIds(header, field, space);
     }
     if (checkedHeadings.add(List.of(space, field.name()))) {
       requireFittingHeading(header, field, name, space);
