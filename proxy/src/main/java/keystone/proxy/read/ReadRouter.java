@@ -146,7 +146,7 @@ public final class ReadRouter {
     part.requestId = request.requestId();
     part.sentAtNanos = nowNanos;
     inFlight.put(part.requestId, part);
-    standbys.sent(part.share);
+    standbys.sent(part.share.detoured);
     links.countRequest(part.share.link);
     part.way = part.isShort(request) ? part.share.link.forShortReads() : part.share.link.reads;
     part.way.peer.send(request);
@@ -165,7 +165,10 @@ public final class ReadRouter {
     inFlight.remove(part.requestId);
     part.requestId = 0;
     part.share.link.outstanding--;
-    standbys.ended(part, answered, loop.nowNanos());
+    if (part.share.passedOver != null) {
+      standbys.ended(
+          part.share.passedOver, part.share.detoured, answered, part.sentAtNanos, loop.nowNanos());
+    }
   }
 
   /** A standby has answered, which makes room for what waits at an unhealthy primary. */

@@ -19,19 +19,14 @@ final class StandbyLimit {
   private long endedAtNanos;
   private boolean anyWaiting;
 
-  void sent(ReplicaChooser.Share share) {
-    targetsOut += share.detoured;
+  void sent(int targets) {
+    targetsOut += targets;
   }
 
-  /** The part is no longer out. Unless it was answered, it was refused or withdrawn. */
-  void ended(Part part, boolean answered, long nowNanos) {
-    ReadLink primary = part.share.passedOver;
-    if (primary == null) {
-      return;
-    }
-    int targets = part.share.detoured;
+  /** Targets that passed a primary over were answered, or else refused or withdrawn. */
+  void ended(ReadLink primary, int targets, boolean answered, long sentAtNanos, long nowNanos) {
     limit = limitBeside(primary.health, nowNanos);
-    if (!answered || nowNanos - part.sentAtNanos > primary.health.likelyWaitNanos()) {
+    if (!answered || nowNanos - sentAtNanos > primary.health.likelyWaitNanos()) {
       limit = Math.max(LEAST_TARGETS, limit - targets);
     } else if (anyWaiting || 2 * targetsOut > limit) {
       limit += targets;
