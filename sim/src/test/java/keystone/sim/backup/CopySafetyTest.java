@@ -154,12 +154,15 @@ final class CopySafetyTest {
 
     site.restartMembers();
 
-    long ageMillis = Duration.between(first, site.now()).toMillis();
-    long checkpointAgeMillis =
-        site.now().toEpochMilli() - site.history().listed().getLast().timeMillis();
-    assertThat(site.followers().getFirst().lagMillis())
-        .isBetween(
-            ageMillis - 2_000, (level == Level.THIRD ? checkpointAgeMillis : ageMillis) + 2_000);
+    long oldestMillis =
+        level == Level.THIRD
+            ? site.history().listed().getLast().timeMillis()
+            : first.toEpochMilli();
+    // Simulated time passes while a command's thread runs, so the lag is from between two times.
+    long leastMillis = Duration.between(first, site.now()).toMillis();
+    long lagMillis = site.followers().getFirst().lagMillis();
+    long mostMillis = site.now().toEpochMilli() - oldestMillis;
+    assertThat(lagMillis).isBetween(leastMillis - 2_000, mostMillis + 2_000);
   }
 
   @Test
