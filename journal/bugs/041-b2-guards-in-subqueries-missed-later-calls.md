@@ -33,3 +33,28 @@ reads, or a later clause, or a later term that may fail or has a subquery, it st
 that used to fail.
 
 **Tests.** Four paragraphs of `known-answers.txt`, and the subqueries of `RandomDebits`, which `EffectsTest` compares with APOC.
+
+## The fix let a subquery with a call see later writes
+
+**Found by** the tester of the day's fixes, before any release.
+
+**How it showed.** `CALL (a) { MATCH (a)-->(s) WHERE s.open CALL apoc.atomic.subtract(a, 'b', 10) ... } SET s.open = false WITH * CALL apoc.atomic.add(s, 'b', 10)`
+committed one debit of three. With a `CREATE` in place of the `SET` it committed six.
+
+**Cause.** Such a subquery now took turns with later calls. But only a call's arguments were compared with the writes in between, and a subquery
+has none. It joined the way only if it had other writes.
+
+**Fix.** No clause in a turn sees a later clause's write. All that a writing call or its subquery is known to read is compared with the way, whose
+write is then postponed, or ends the turn. The rest of a subquery always joins the way. That also mends four relatives:
+
+- the `WHERE` of a call's `YIELD` saw a later `SET`;
+- so did the call's own property;
+- a subquery with a call saw an earlier `SET` for only some rows;
+- a guard in a subquery missed later calls because of a write that had been postponed.
+
+**An option that lost.** Counting all that a writing procedure may read by itself. `apoc.merge.node` or a computed property name would then end
+turns at unrelated writes, and guards would overdraw again. So inside a turn, such a read can still see a later clause's write for an earlier row.
+
+**Cost.** Where the write cannot be postponed, the subquery sees its own calls but not the later ones.
+
+**Tests.** Seven paragraphs of `known-answers.txt`, from "A subquery with a call does not see a later SET".

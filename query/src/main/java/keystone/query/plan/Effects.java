@@ -49,6 +49,7 @@ final class Effects {
   private final boolean keysStay;
   private boolean deletes;
   private boolean createsDynamic;
+  private boolean entersWritingCalls = true;
 
   /** Starts with none, at a place where these variables are in scope. */
   Effects(PlanContext context, Scope scope) {
@@ -157,6 +158,12 @@ final class Effects {
         && !meet(changed, later.changed);
   }
 
+  /** From here on, a writing call only reads its arguments, its WHERE and a property it names. */
+  Effects outsideWritingCalls() {
+    entersWritingCalls = false;
+    return this;
+  }
+
   /** Counts each name that these look up as a read of that property, be it only a key of a map. */
   Effects addLookups(List<Assignment> assignments) {
     Mentions mentions = new Mentions();
@@ -231,6 +238,13 @@ final class Effects {
 
   private void call(Clause.CallProcedure call) {
     call.arguments().forEach(add(call.where())::add);
+    if (!entersWritingCalls && call.procedure().access() == Procedure.Access.WRITE) {
+      if (Procedures.changesOneProperty(call.procedure())
+          && call.arguments().get(1) instanceof Expression.Literal(String name)) {
+        read.add(new Part(Kind.PROPERTY, name));
+      }
+      return;
+    }
     if (call.procedure().traits().has(Traits.READS_GRAPH)
         && !Procedures.readsOneProperty(call.procedure())) {
       readAll();

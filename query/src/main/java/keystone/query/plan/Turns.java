@@ -124,10 +124,10 @@ final class Turns {
     };
   }
 
-  /** A subquery that also writes by itself, without its writing calls. */
-  private static @Nullable Clause otherWrites(Clause call) {
-    Clause rest = call instanceof Clause.CallSubquery subquery ? withoutCalls(subquery) : null;
-    return rest != null && Mentions.of(rest).writes ? rest : null;
+  /** All of a subquery but its writing calls is on the way, like any other clause. */
+  private boolean addRestOf(Clause writingCall) {
+    return !(writingCall instanceof Clause.CallSubquery subquery)
+        || way.add(builder, withoutCalls(subquery), false, postponed::add);
   }
 
   private static Clause withoutCalls(Clause.CallSubquery call) {
@@ -189,21 +189,20 @@ final class Turns {
     Effects reads =
         writingCall && clause instanceof Clause.CallProcedure
             ? argumentsOf(clause)
-            : effects().addAll(List.of(clause));
+            : readsOf(clause);
     Clause end = way.lastToDisturb(builder, reads);
     if (end != null) {
       ends.put(clause, outer != null && outer.hasCall(end) ? clauses.getFirst() : end);
       if (clause instanceof Clause.CallSubquery call && !call.query().columns().isEmpty()) {
-        feeding.put(clause, after);
+        feeding.put(clause, after.without(postponed::contains));
       }
     } else if (writingCall && effects().addAll(List.of(clause)).disturbs(argumentsOf(clause))) {
       ends.put(clause, clause);
     }
 
     if (writingCall) {
-      Clause rest = otherWrites(clause);
-      if (way.isEmpty() && rest != null) {
-        way.add(builder, rest, false, postponed::add);
+      if (way.isEmpty()) {
+        addRestOf(clause);
       }
       way.addCall(clause);
     }
@@ -212,10 +211,9 @@ final class Turns {
   /** Whether Neo4j would pass each row on before it takes the next. */
   private boolean passesRowsOn(Clause clause, List<Clause> earlier) {
     if (isWritingCall(clause)) {
-      Clause rest = otherWrites(clause);
       return Mentions.of(clause).procedures.stream().noneMatch(Procedures::movesElements)
-          && !effects().addAll(way.clauses()).disturbs(argumentsOf(clause))
-          && (rest == null || way.add(builder, rest, false, postponed::add));
+          && way.hideWritesFrom(builder, readsOf(clause), postponed::add)
+          && addRestOf(clause);
     }
     boolean streams =
         switch (clause) {
@@ -256,6 +254,10 @@ final class Turns {
                     .allMatch(node -> node.variable() == null || bound.contains(node.variable()))
                 && path.links().stream()
                     .allMatch(link -> ((PathPattern.Relationship) link).variable() == null));
+  }
+
+  private Effects readsOf(Clause clause) {
+    return effects().outsideWritingCalls().addAll(List.of(clause));
   }
 
   private Effects argumentsOf(Clause clause) {

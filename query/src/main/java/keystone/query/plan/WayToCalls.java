@@ -3,6 +3,7 @@ package keystone.query.plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import keystone.cypher.ast.Clause;
 import keystone.query.procedure.Procedures;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,10 @@ final class WayToCalls {
     return calls.stream().noneMatch(WayToCalls::isSeen);
   }
 
-  List<Clause> clauses() {
-    return clauses;
+  /** Takes writes off it that have been postponed since it was copied. */
+  WayToCalls without(Predicate<Clause> isPostponed) {
+    clauses.removeIf(isPostponed);
+    return this;
   }
 
   void addCall(Clause call) {
@@ -56,13 +59,7 @@ final class WayToCalls {
     boolean canWait =
         onlyWrites
             && effects(builder, List.of(clause)).mayFollow(effects(builder, clauses).addAll(calls));
-    for (Clause write : List.copyOf(mayWait)) {
-      if (!areIndependent(builder, List.of(clause, write))) {
-        mayWait.removeIf(each -> isSame(each, write));
-        clauses.removeIf(each -> isSame(each, write));
-        postpone.accept(write);
-      }
-    }
+    postponeEach(write -> !areIndependent(builder, List.of(clause, write)), postpone);
 
     clauses.addFirst(clause);
     boolean independent = areIndependent(builder, clauses);
@@ -72,6 +69,20 @@ final class WayToCalls {
       postpone.accept(clauses.removeFirst());
     }
     return independent || canWait;
+  }
+
+  /** Postpones the writes that these reads must not see, and returns whether none is left. */
+  boolean hideWritesFrom(Builder builder, Effects reads, Consumer<Clause> postpone) {
+    postponeEach(write -> effects(builder, List.of(write)).disturbs(reads), postpone);
+    return !effects(builder, clauses).disturbs(reads);
+  }
+
+  private void postponeEach(Predicate<Clause> isInTheWay, Consumer<Clause> postpone) {
+    for (Clause write : mayWait.stream().filter(isInTheWay).toList()) {
+      mayWait.removeIf(each -> isSame(each, write));
+      clauses.removeIf(each -> isSame(each, write));
+      postpone.accept(write);
+    }
   }
 
   /** The last call that the clauses before it must see, and that writes what is read. */
