@@ -41,6 +41,6 @@
 ## The first fix had ways round it
 
 The tester of this fix added one new vertex of the label to the later import, which then took the old ids for keys again and exited with 0. The check stood on only some of the paths that choose an id space.
-It now follows the choice, whatever made it, unless the ends name their property. `EndPropertiesTest.norDoesOneThatAddsVertices` shows it.
+It now follows the choice, whatever made it, unless the ends name their property or the files are an export. It runs again once the rows have named their labels, which a second attempt had missed. `EndPropertiesTest.norDoesOneThatAddsVertices` shows it.
 
 The same tester loaded 50 short rows between two stray quotes as one cell, with ids such as `9f3a`. So what remains is not limited to two neighbouring rows.

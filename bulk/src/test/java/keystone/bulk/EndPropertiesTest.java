@@ -298,22 +298,30 @@ class EndPropertiesTest extends ImportFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "id, E:A:A, from, to",
-    "id, E, :START_ID(A), :END_ID(A)",
-    "id:ID(A), E, :START_ID(A), :END_ID(A)",
-    "id:ID(B), E:A:A, :START_ID(B), :END_ID(B)"
-  })
-  void norDoesOneThatAddsVertices(String ids, String flag, String start, String end)
-      throws IOException {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          A= | id,name             | 5,Cy   | E:A:A= | from,to
+          A= | id:ID(A),name       | 5,Cy   | E=     | :START_ID(A),:END_ID(A)
+          A= | id:ID,name          | 5,Cy   | E=     | :START_ID,:END_ID
+          '' | id:ID(A),name,:LABEL | 5,Cy,A | E=     | :START_ID(A),:END_ID(A)
+          """)
+  void norDoesOneThatAddsVertices(
+      String flag, String header, String row, String edgeFlag, String ends) throws IOException {
     declareKey("A", "id");
     nodes("A=" + file("a.csv", ":ID(A),id:long,name\n0,1,Ann\n1,0,Bo\n"));
     load();
+    String more = flag + file("more.csv", header + "\n" + row + "\n");
 
-    nodes("A=" + file("more.csv", ids + ",name\n5,Cy\n"));
-    edges(flag + "=" + file("e.csv", start + "," + end + "\n0,1\n"));
-
+    nodes(more);
+    edges(edgeFlag + file("e.csv", ends + "\n0,1\n"));
     assertRefusal().contains("an earlier import", "write A@id");
+
+    nodes(more);
+    edges("E=" + file("e.csv", ":START_ID(A@id),:END_ID(A@id)\n0,5\n"));
+    load();
+    assertThat(cluster.endsOfEdges("name")).containsExactly("'Bo'->'Cy'");
   }
 
   @Test

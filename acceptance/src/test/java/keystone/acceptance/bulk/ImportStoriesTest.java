@@ -153,13 +153,14 @@ final class ImportStoriesTest {
                       + "%d,%d,n%d".formatted(n, codeOf(n), n)
                       + (form < 2 ? "\n" : "," + label + "\n"))
               .collect(Collectors.joining());
-      String byId = ":START_ID(%1$s),:END_ID(%1$s)".formatted(label);
+      String end = label + (hadBareIds ? "@id" : "");
+      String byId = ":START_ID(%1$s),:END_ID(%1$s)".formatted(end);
       hadBareIds |= form == 3;
       switch (form) {
         case 0 ->
             load(
                 label + "=" + file("id,code,name\n" + rows),
-                "T:%1$s:%1$s=".formatted(label) + edgeFile("from,to", 0, ids::get));
+                "T:%1$s:%1$s=".formatted(end) + edgeFile("from,to", 0, ids::get));
         case 1 ->
             load(
                 label + "=" + file("id:ID(" + label + "),code:long,name\n" + rows),

@@ -1,5 +1,6 @@
 package keystone.bulk.mapping;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,11 +33,15 @@ final class EndSpaces {
     }
   }
 
+  /** A column of ends for which neither its flag nor its heading names a property. */
+  private record Implied(Header header, Field field, IdSpace space) {}
+
   private final Labels labels;
   private final List<Layout.Vertices> files;
   private final AtomicLong tableBytesLeft;
   private final Map<Naming, IdSpace> withoutFiles = new LinkedHashMap<>();
   private final Set<List<Object>> checkedHeadings = new HashSet<>();
+  private final List<Implied> implied = new ArrayList<>();
 
   EndSpaces(Labels labels, List<Layout.Vertices> files, AtomicLong tableBytesLeft) {
     this.labels = labels;
@@ -61,14 +66,24 @@ final class EndSpaces {
       // The heading adds a property to the flag's label.
       return find(header, field, field.space());
     }
-    IdSpace space = choose(header, field, name, marked);
-    if (Target.parse(name).property == null) {
-      requireNoEarlierIds(header, field, space);
+    Target target = Target.parse(name);
+    if (target.property != null
+        && declaredSpace(name) == null
+        && spacesOf(name).isEmpty()
+        && labels.keyOf(name) == null) {
+      return spaceOf(labels.namingBy(target.label, target.property), header, name);
     }
+    IdSpace space = infer(header, field, name, marked);
+    implied.add(new Implied(header, field, space));
     return space;
   }
 
-  private IdSpace choose(Header header, Field field, String name, boolean marked) {
+  /** Such ends may be ids that an earlier import's files had, and that are no keys. */
+  void requireNoEarlierIds() {
+    implied.forEach(ends -> requireNoEarlierIds(ends.header, ends.field, ends.space));
+  }
+
+  private IdSpace infer(Header header, Field field, String name, boolean marked) {
     IdSpace declared = declaredSpace(name);
     if (declared != null && marked) {
       return declared;
@@ -77,13 +92,6 @@ final class EndSpaces {
     IdSpace ofHeading = marked ? declaredSpace(field.space()) : null;
     if (ofHeading != null && own.contains(ofHeading)) {
       return ofHeading;
-    }
-    Target target = Target.parse(name);
-    if (declared == null
-        && own.isEmpty()
-        && labels.keyOf(name) == null
-        && target.property != null) {
-      return spaceOf(labels.namingBy(target.label, target.property), header, name);
     }
     IdSpace space = declared != null ? declared : onlyReading(header, field, name, own);
     Naming usual = declared != null ? labels.usualNaming(name) : space.sharedNaming();
@@ -188,7 +196,6 @@ final class EndSpaces {
     return space;
   }
 
-  /** The ends may be ids that an earlier import's files had, and that are no keys. */
   private void requireNoEarlierIds(Header header, Field field, IdSpace space) {
     Naming used = space.sharedNaming();
     IdHeading earlier = used == null ? null : labels.otherIdsThan(used).orElse(null);

@@ -61,6 +61,7 @@ public final class Mapping {
       edges.addAll(edgeLayouts.layOut(request.edges().get(list), ofEdges.get(list)));
     }
     flags.refuseUnused();
+    requireNoEarlierIds();
     List<IdSpace> ofEnds =
         edges.stream()
             .flatMap(file -> Stream.of(file.from().space(), file.to().space()))
@@ -130,6 +131,8 @@ public final class Mapping {
   public void poolVertices(ImportTarget target, Crew crew) {
     labels.pool(crew);
     lookups.settle(crew);
+    // Only now is it known what the ids are to rows that name their labels.
+    requireNoEarlierIds();
     vertexLayouts.noteTypesOfIds();
     requireTypesOfRows(target, crew);
     endSpaces.withoutFiles().forEach(this::settleKeyType);
@@ -138,6 +141,13 @@ public final class Mapping {
   /** The types that are taken from values, by {@code Label.property}. */
   public Map<String, InferredType> inferredTypes() {
     return columns.inferred();
+  }
+
+  /** An export's ends are always its own vertices. */
+  private void requireNoEarlierIds() {
+    if (!reading.exported()) {
+      endSpaces.requireNoEarlierIds();
+    }
   }
 
   /** Ends are text unless the cluster or any file gives their label an integer key. */
