@@ -48,6 +48,7 @@ product as it is now.
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |
 | [peer-health](peer-health.md) | One measure of whether a peer is late or slow |
 | [benching](benching.md) | Keeping writes fast beside a slow node |
+| [stand-ins](stand-ins.md) | Where a late node's reads go, and why they were refused in bursts |
 | [warm-failover](warm-failover.md) | Keeping a successor warm, and handing back only to a node that is |
 | [silent-endpoint](silent-endpoint.md) | Going round one blob endpoint that stops answering |
 | [read-routing](read-routing.md) | Choosing a replica, and hedging reads |
@@ -160,6 +161,10 @@ product as it is now.
 | [stalls](stalls.md) | How one pause became a collapse on 8 cores |
 | [serving-through-trouble](serving-through-trouble.md) | Overloads, scans and outages of the bucket |
 | [bad-seconds](bad-seconds.md) | Bursts of compiling, healthy nodes that swapped, and needless benchings |
+| [read-loops](read-loops.md) | Reads no longer queue for a node's core loop |
+| [bucket-share](bucket-share.md) | What background work and hedges may take of the bucket, and the work after an outage |
+| [refusing-the-excess](refusing-the-excess.md) | Telling an overload from the backlog of a stall, and what a refusal costs |
+| [own-cores](own-cores.md) | What the threads of a full machine wait for. A core for each loop gained nothing |
 | [light-load](light-load.md) | What a traversal costs at light load, and waves of replication |
 
 ## Operations
@@ -214,6 +219,8 @@ product as it is now.
 | [power-cuts](power-cuts.md) | Cuts of power on real machines, under checked load |
 | [two-billion](two-billion.md) | Two billion vertices on 96 machines |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase and request on 96 machines beside the hardware's limit, and what gives out first |
+| [peak](peak.md) | Eighteen machines at their peak and past it, with each burst of refusals traced |
+| [speed-against-0.4.0](speed-against-0.4.0.md) | The shapes for one machine, in turns with that release |
 | [wide-switches](wide-switches.md) | Ten settings in turns on 48 machines: relays lose, and speculative reads pay |
 | [crowded-hosts](crowded-hosts.md) | Why healthy nodes were benched on crowded hosts, and how silence is judged |
 | [any-two](any-two.md) | Why a write still waits for all three copies |
@@ -260,6 +267,9 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
 and `blob-client --sdk`.
 | [restart-compilers.patch](restart-compilers.patch) | See its entry | Changing the compilers' thresholds while a server runs | [restart](restart.md) |
+| [read-loops-switches.patch](read-loops-switches.patch) | `87bed2ed` | All reads on the read loops, no handing over, and threads for scans | [read-loops](read-loops.md) |
+| [stand-ins.patch](stand-ins.patch), [gradual-return.patch](gradual-return.patch) | See its entry | Reads that stay at a benched node, a second warm copy, and a gradual return | [stand-ins](stand-ins.md) |
+| [own-cores.patch](own-cores.patch) | See its entry | A core for each busy loop, and short time slices | [own-cores](own-cores.md) |
 | [cheap-background-work.patch](cheap-background-work.patch) | See its entry | A model of one node's disk cache under moves and builds | [cheap-background-work](cheap-background-work.md) |
 | [leader-packets.patch](leader-packets.patch) | See its entry | A fuller model of the leader's packets, and a design that lost | [leader-packets](leader-packets.md) |
 | [word-varints.patch](word-varints.patch) | `46c9d72` | Reading and writing a number of varying length as one word | [profiles-against-0.3.1](profiles-against-0.3.1.md) |

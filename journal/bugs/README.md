@@ -461,6 +461,11 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Any writer could release a key, and no release was audited](041-d4-any-writer-released-a-key.md)
 - [Some acts left no audit line, and a revoked user's call still acted](041-d5-acts-without-an-audit-line.md)
 - [A spreadsheet ran cells of exports and of the shell's CSV](041-d7-spreadsheets-ran-cells.md)
+- [Reads queued for one loop, and were refused beside idle cores](041-e1-reads-queued-for-one-loop.md)
+- [Warm traversals were refused in bursts near a benching](041-e1-refusals-near-a-benching.md)
+- [The bucket's return slowed queries for seconds](041-e2-the-buckets-return.md)
+- [An overload was answered seconds late, and a stall's backlog was refused](041-e4-an-overload-was-answered-late.md)
+- [Moves and builds filled the bucket, and stalled under load](041-e4-moves-and-builds-under-load.md)
 - [An update that passed the row limit was confirmed in a group](041-f2-a-group-passed-the-row-limit.md)
 - [The benchmark misreported wide runs](041-f2-the-benchmark-misreported.md)
 - [A constraint that was still being built was said to be rolled back](041-found-a-build-was-said-to-be-rolled-back.md)
