@@ -10,3 +10,11 @@
 **Fix.** `KeystoneException.reason()` gives a message without it, and all three use that. It costs nothing.
 
 **Test.** `EndedStatementTest` times a build out at each of its first waits, with and without an idempotency key, and a later batch.
+
+## The fix cut users' own messages
+
+**Found by** the tester of the day's fixes, before any release. After a committed batch, a guard's "Locked, retry with order 4711" became "Locked".
+
+**Cause.** `reason()` looked for its words in every message, also in those that quote the user's text or values.
+
+**Fix.** It leaves faults of data whole, since none of them says what was undone. `FailureReasonTest` shows it.

@@ -45,7 +45,10 @@ public class KeystoneException extends RuntimeException {
 
   /** The message without its word on what was undone, for another that tells what stays. */
   public String reason() {
-    return getMessage().replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
+    // A fault of data has no such word, and may quote the user's text.
+    return isFaultOfData()
+        ? getMessage()
+        : getMessage().replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
   }
 
   public ErrorCode code() {
