@@ -32,3 +32,18 @@ After a key's constraint is dropped, a page that names a vertex by it may scan t
 
 **Tests.** `RandomPagesTest` pages generated statements in twelve forms, while keys are released, indexes come and go, and lists are shuffled. Its
 first 40 seeds found the last cause and the wrong start, and 60 now pass. `MisfitPagesTest` has the finds.
+
+## The fix made repeated patterns scan
+
+**Found by** the tester of the day's fixes, before any release.
+
+**How it showed.** After `DROP CONSTRAINT` of a key, a quantified pattern that tested that property scanned the label in each repetition, though the
+statement had no `SKIP` or `LIMIT`.
+
+**Cause.** A repetition always takes the plain route, and that starts at former keys, whether or not any page shows its order.
+
+**Fix.** The first plan goes by no former key. If it met one and has a page, the statement is planned again as before.
+
+**What stays.** In a statement with a page, such a repetition still scans, since another start would reorder its paths.
+
+**Test.** `ReplannedPagesTest.aDroppedKeyMovesNoStartOfARepetitionWithoutAPage`.

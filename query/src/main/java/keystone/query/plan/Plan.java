@@ -53,10 +53,14 @@ public record Plan(
           context.routes = routes;
           return of(context, clauses);
         };
-    Routes indexed = new Routes(false);
+    Routes indexed = Routes.withoutPages();
     Plan plan = along.apply(indexed);
     if (!indexed.arePaged()) {
       return plan;
+    }
+    if (indexed.metFormerKey()) {
+      indexed = new Routes(false);
+      plan = along.apply(indexed);
     }
     Routes plain = new Routes(true);
     var _ = along.apply(plain);

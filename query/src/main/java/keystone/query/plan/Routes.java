@@ -14,8 +14,28 @@ final class Routes {
   private final Map<RowOrder.OfClause, Route> routes = new HashMap<>();
   private final Map<RowOrder.OfClause, Detour> detours = new HashMap<>();
 
+  private boolean expectsPages = true;
+  private boolean metFormerKey;
+
   Routes(boolean plain) {
     this.plain = plain;
+  }
+
+  /** For a first plan, which shows whether there are pages. It goes by no former key. */
+  static Routes withoutPages() {
+    Routes routes = new Routes(false);
+    routes.expectsPages = false;
+    return routes;
+  }
+
+  /** Notes that a plain route tests a former key, and returns whether it must start there. */
+  boolean startAtFormerKey() {
+    metFormerKey = true;
+    return expectsPages;
+  }
+
+  boolean metFormerKey() {
+    return metFormerKey;
   }
 
   void put(RowOrder.OfClause clause, Route route) {

@@ -239,7 +239,8 @@ final class StartPlanner {
         && predicates.testsOn(node).stream()
             .anyMatch(test ->
                 test.comparison() == comparison
-                    && context.wasKey(predicates.labelsWrittenOn(node), test.key()));
+                    && context.wasKey(predicates.labelsWrittenOn(node), test.key()))
+        && context.routes.startAtFormerKey();
   }
 
   private static List<VertexId> idsOf(int label, @Nullable Object keys, Execution execution) {

@@ -139,6 +139,18 @@ final class ReplannedPagesTest {
     assertThat(cluster.run(0, page)).isNotEmpty().isEqualTo(before);
   }
 
+  @Test
+  void aDroppedKeyMovesNoStartOfARepetitionWithoutAPage() {
+    String text = "MATCH (s:Stop) ((a)-[:ON]->(:Line {id: 7})<-[:ON]-(b)){1,3} (z) RETURN z.name";
+    cluster.run(0, "CREATE CONSTRAINT lines FOR (l:Line) REQUIRE l.id IS UNIQUE");
+    cluster.run(0, "CREATE (:Stop {name: 1})-[:ON]->(:Line {id: 7})<-[:ON]-(:Stop {name: 2})");
+    String page = cluster.run(0, text + " SKIP 0");
+    cluster.run(0, "DROP CONSTRAINT lines");
+
+    assertThat(planOf(text)).containsOnlyOnce("Scan");
+    assertThat(cluster.run(0, text + " SKIP 0")).isNotEmpty().isEqualTo(page);
+  }
+
   private String planOf(String text) {
     return cluster.await(
         cluster.start(
