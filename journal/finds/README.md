@@ -6,6 +6,7 @@ Each folder is one tester's, and all testers were models. Its `FINDS.md` has the
 |---|---|
 | `core`, `clients`, `operations` | Release 0.4.0 |
 | `rights`, `restores`, `statements`, `limits` | The first fixes of 0.4.1 |
+| `pages`, `peak` | Its later fixes, and its changes for load |
 
 [The bugs](../bugs/README.md) say what has been fixed since, and the [known issues](../../docs/known-issues.md) what has not.
 
