@@ -13,7 +13,10 @@ and what is left: a proxy whose own CPU is full still answers late.
 
 **Tests.** `PooledClientTest`, and `AdmissionTest.aFullLoopSpendsLittleOnRefusals`.
 
-## The fix made a bug
+## The fix made two bugs
 
 The tester of the changes for speed paused a full proxy for 2 s. It then refused nothing for over 30 s while it served the newest first, so 355 of 600 statements hung for 20 s. A loop's turn counts as busy only when
 it ends, so the pause came into a span of 5 ms as negative idle time, and left the budget 80,000 refusals in debt. Idle time is now never negative. `RefusalBudgetTest` shows it.
+
+The same tester suspected, from the code, that a backlog which is excused may still be served newest first. In the model it was: at 92% of the capacity, a stall of 1 s made the oldest statements wait for 11 to 12 s. Such a
+backlog is now served in order, and none waits 2 s. `PooledClientTest.aBacklogThatShrinksSlowlyDoesNotStarveItsOldest` shows it. This was not seen on real processes.

@@ -162,8 +162,10 @@ public final class Admission {
     }
     long nowNanos = loop.nowNanos();
     Waiter oldest = queue.earliest().item();
+    // A stall's backlog is not refused, so its oldest would wait until all of it had gone.
     boolean newestFirst =
-        trend.prefersNewest(queue.size(), nowNanos - oldest.sinceNanos)
+        (trend.prefersNewest(queue.size(), nowNanos - oldest.sinceNanos)
+                && !backlog.explainsQueue(nowNanos))
             || oldest.team.isOverloaded(nowNanos);
     FairQueue<Waiter>.Ticket next = queue.next(newestFirst, waiter -> waiter.team.hasRoom());
     if (next != null) {

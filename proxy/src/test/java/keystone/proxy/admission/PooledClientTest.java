@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import keystone.proxy.waiting.Lifeline;
 import org.junit.jupiter.api.Tag;
@@ -96,6 +97,17 @@ final class PooledClientTest {
     nodesIdleAtNanos = lane.loop.nowNanos() + MILLISECONDS.toNanos(millis);
 
     assertWorkedOff(load);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 100_000})
+  void aBacklogThatShrinksSlowlyDoesNotStarveItsOldest(int connections) {
+    idle = connections;
+    offer(0.92, 3_000);
+    nodesIdleAtNanos = lane.loop.nowNanos() + MILLISECONDS.toNanos(1_000);
+
+    assertWorkedOff(0.92);
+    assertThat(Collections.max(endedMillis)).isLessThan(2_000);
   }
 
   @Test
