@@ -418,6 +418,19 @@ class ReadRouterTest {
   }
 
   @Test
+  void aLastingOverloadEndsHedgedReadsTooAndThoseWithAPlaceLast() {
+    Cluster cluster = overloadedBesideAPausedNode();
+    cluster.replicas.get(2).reason = ReadReply.Reason.OVERLOADED;
+    cluster.replicas.get(2).refuses = _ -> true;
+    List<CompletableFuture<List<Long>>> reads = cluster.startReads(100, 30, 5_000);
+    assertThat(reads).filteredOn(read -> !read.isDone()).hasSizeLessThanOrEqualTo(ShedReads.PLACES);
+
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
   void aReadThatItsPrimaryKeepsSheddingIsAnsweredByAnotherCopy() {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();
