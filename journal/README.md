@@ -269,6 +269,7 @@ and `blob-client --sdk`.
 | [restart-compilers.patch](restart-compilers.patch) | See its entry | Changing the compilers' thresholds while a server runs | [restart](restart.md) |
 | [read-loops-switches.patch](read-loops-switches.patch) | `87bed2ed` | All reads on the read loops, no handing over, and threads for scans | [read-loops](read-loops.md) |
 | [stand-ins.patch](stand-ins.patch), [gradual-return.patch](gradual-return.patch) | See its entry | Reads that stay at a benched node, a second warm copy, and a gradual return | [stand-ins](stand-ins.md) |
+| [fills-that-yield.patch](fills-that-yield.patch) | The commit that added it | Fills and jobs that take only the room that the bucket has | [bucket-share](bucket-share.md) |
 | [own-cores.patch](own-cores.patch) | See its entry | A core for each busy loop, and short time slices | [own-cores](own-cores.md) |
 | [cheap-background-work.patch](cheap-background-work.patch) | See its entry | A model of one node's disk cache under moves and builds | [cheap-background-work](cheap-background-work.md) |
 | [leader-packets.patch](leader-packets.patch) | See its entry | A fuller model of the leader's packets, and a design that lost | [leader-packets](leader-packets.md) |

@@ -3,6 +3,8 @@
 At the peak on 18 machines, moves and builds took three quarters of the bucket, and up to 39 requests in 100 were hedges. On 8 cores, the bucket's return from an outage gave
 seconds of up to 1.6 s. Real runs here are single ones, on a machine whose disk and other cores were busy.
 
+**Half of this was [taken back](#the-windows-were-taken-back).**
+
 ## A node gave way only to itself
 
 Background work narrowed its window only beside the same node's lookups. But the node that fills a copy has none yet, so it filled the store's queue for everyone else. In the deep
@@ -114,7 +116,13 @@ With all of that, `churn --size 12 --nodes 4 --partitions 4 --up=--disk-cache=4g
 
 So it is two runs of three, and the one on a crowded host, where refusals used to come, is unknown.
 
-## A risk that was not measured
+## The windows were taken back
 
-A busy node now fills its spare copies more slowly, most of all when the bucket is full or its latency has just risen. So a stand-in may be colder. One wide run with all of this round's changes had fewer
-copies whole on disk than 0.4.0 had, and refused reads after benchings. Whether this change had a part in that was not tested.
+Only the hedges' share and the three cures for an outage remain. The windows that yield, the fifth priority and the reads of one byte are [a patch](fills-that-yield.patch).
+
+On [18 machines](peak.md) with crowded hosts, two of four runs at 43,200 a second refused 13,414 and 97,263 requests, where 0.4.0 refused 0 and 695 on the same machines. Benchings had made copies cold, and they stayed so:
+those whole on disk fell from 288 to 133, and were 194 a minute later. In 0.4.0 they were back within 10 s. Our reading is a loop. Cold copies make queries read the bucket, the queue that those make holds back the fills, and so the copies
+stay cold. A host's stalls may also pass for a queue. The model had neither: its lookups did not depend on its fills.
+
+The windows had shown no gain in the main job, so they went before that cause was proven. `SharedBucketTest.aFillKeepsItsPaceWhenTheStoreBecomesSlower` fails with them. A next attempt should let a fill yield only to
+queries that it would not end.

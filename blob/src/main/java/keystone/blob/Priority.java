@@ -9,16 +9,9 @@ public enum Priority {
   /** Recovery and flushes: writes stall if these fall behind. */
   DURABILITY,
   /** Warming, merges, index builds, import and export. */
-  BACKGROUND,
-  /** Copies on disk that only a failover would read. Nothing waits for them. */
-  SPARE;
+  BACKGROUND;
 
   public boolean isAwaited() {
     return this == LOOKUP || this == QUERY;
-  }
-
-  /** Whether it takes only the room that the store has. */
-  public boolean yields() {
-    return this == BACKGROUND || this == SPARE;
   }
 }

@@ -37,11 +37,6 @@ public final class TeamQueue<T> {
     return queue.isEmpty();
   }
 
-  /** The transfer whose turn it is. */
-  public T next() {
-    return queue.next().item();
-  }
-
   /** Removes the transfer whose turn it is. The caller then {@link #charge}s it. */
   public T remove() {
     FairQueue<T>.Ticket next = queue.next();

@@ -45,17 +45,11 @@ final class Filler {
   private static final long PAUSE_AFTER_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
-   * It takes turns with the jobs, as a team that nobody else is in. In a full store, background
-   * work goes one block at a time, and each of a job's would wait for all the blocks that are
-   * queued.
+   * It takes turns with the jobs, as a team that nobody else is in. Beside lookups, background work
+   * goes one request at a time, and each of a job's would wait for all the blocks that are queued.
    */
   private static final Urgency BESIDE_JOBS =
       new Urgency(Priority.BACKGROUND, Urgency.NO_TIMEOUT, Team.DEFAULT_SHARE);
-
-  private static final Urgency SPARE = new Urgency(Priority.SPARE, Urgency.NO_TIMEOUT);
-
-  /** Copies that queries have missed within this time are not spare: this node stands in. */
-  private static final long MISSED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Demand(CachedObject object, int block) {}
 
@@ -74,12 +68,6 @@ final class Filler {
     int inFlight;
     boolean full;
     boolean failing;
-    @Nullable Long missedAtNanos;
-
-    Urgency urgencyAt(long nowNanos) {
-      boolean isMissed = missedAtNanos != null && nowNanos - missedAtNanos < MISSED_NANOS;
-      return isMissed && urgency.equals(SPARE) ? BESIDE_JOBS : urgency;
-    }
 
     boolean hasWork() {
       return !demands.isEmpty() || (!full && !incomplete.isEmpty());
@@ -121,9 +109,8 @@ final class Filler {
     essentialByEndpoint =
         store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
     queues.addAll(essentialByEndpoint);
-    ordinary.put(Rank.SERVED, new Queue(BESIDE_JOBS));
-    for (Rank rank : List.of(Rank.NEXT, Rank.SPARE)) {
-      ordinary.put(rank, new Queue(SPARE));
+    for (Rank rank : List.of(Rank.SERVED, Rank.NEXT, Rank.SPARE)) {
+      ordinary.put(rank, new Queue(BESIDE_JOBS));
     }
     queues.addAll(ordinary.values());
     queues.add(standbyEnds);
@@ -181,7 +168,6 @@ final class Filler {
   }
 
   void missed(CachedObject object, int block, int pages) {
-    queueOf(object).missedAtNanos = loop.nowNanos();
     if (!admission.earns(pages)
         || !object.lacks(block)
         || paused
@@ -337,10 +323,7 @@ final class Filler {
     if (copy != null) {
       long offset = (long) copy.entry().block() * CachedObject.BLOCK_BYTES;
       write(
-          queue,
-          copy,
-          store.get(
-              copy.object().name, offset, copy.entry().length(), queue.urgencyAt(loop.nowNanos())));
+          queue, copy, store.get(copy.object().name, offset, copy.entry().length(), queue.urgency));
     }
     return copy != null;
   }

@@ -77,8 +77,8 @@ public final class BlobScheduler implements BlobStore {
   }
 
   /**
-   * While the node serves queries, so do the others, and its background work leaves the store's
-   * queue short even if its own queries need nothing from there. It is asked on the loop.
+   * While the node serves queries, background work resumes slowly after an outage. It is asked on
+   * the loop.
    */
   public void yieldWhile(BooleanSupplier isServing) {
     loop.execute(() -> byEndpoint.forEach(reads -> reads.dispatcher.isServing = isServing));

@@ -19,22 +19,9 @@ final class Dispatcher {
 
   private static final long IDLE_BYTES = 64 << 10;
 
-  /** Background work widens its window in this many steps, by up to so many floors. */
-  private static final int BACKGROUND_STEPS = 48;
-
-  private static final int BACKGROUND_FLOORS = 10;
-
-  /** Spare copies take steps of a quarter as many bytes, and so get about that part of the room. */
-  private static final int SPARE_STEPS = 96;
-
-  private static final int SPARE_FLOORS = 64;
-
   final Loop loop;
   final StoreQueue queue = new StoreQueue();
   BooleanSupplier isServing = () -> false;
-  private final Share backgroundShare =
-      new Share(queue, StoreQueue.SHORT_NANOS, BACKGROUND_STEPS, 0);
-  private final Share spareShare = new Share(queue, StoreQueue.SHORT_NANOS, SPARE_STEPS, 0);
   private final long originNanos;
   private final List<Lane> lanes = Stream.of(Priority.values()).map(Lane::of).toList();
   private long bytesPerSecond;
@@ -45,7 +32,6 @@ final class Dispatcher {
   private final StoreLatency latency = new StoreLatency();
   private long pressedUntilNanos;
   private long lookupsUntilNanos;
-  private boolean isResting;
 
   Dispatcher(Loop loop) {
     this.loop = loop;
@@ -94,11 +80,6 @@ final class Dispatcher {
     return bytes <= IDLE_BYTES && nowNanos() >= pressedUntilNanos;
   }
 
-  /** Whether queries, of this node or another, may be waiting for the store. */
-  boolean isShared() {
-    return nowNanos() < lookupsUntilNanos || isServing.getAsBoolean();
-  }
-
   /** Notes how long a small read took. */
   void observe(long nanos, boolean startedIdle) {
     if (startedIdle) {
@@ -131,7 +112,12 @@ final class Dispatcher {
     if (lane(Priority.QUERY).isBackedUp(nowNanos)) {
       pressedUntilNanos = nowNanos + PRESSURE_LINGERS_NANOS;
     }
-    openWindows(nowNanos);
+    for (Lane lane : lanes) {
+      lane.open(nowNanos < lookupsUntilNanos, nowNanos < pressedUntilNanos, latency);
+    }
+    boolean besideQueries = nowNanos < lookupsUntilNanos || isServing.getAsBoolean();
+    lane(Priority.BACKGROUND)
+        .allowInFlight(besideQueries ? restart.requests(nowNanos) : Integer.MAX_VALUE);
     for (Lane lane = nextLane(nowNanos); lane != null; lane = nextLane(nowNanos)) {
       if (budgetSpentUntilNanos > nowNanos) {
         planned = true;
@@ -140,41 +126,9 @@ final class Dispatcher {
       }
       servedWeightedBytes = lane.weightedBytes;
       restart.started(nowNanos);
-      lane.takeNext(nowNanos).start();
+      lane.takeNext().start();
     }
     lanes.forEach(lane -> lane.shed(nowNanos));
-    planEndOfRest(lane(Priority.SPARE).restNanos(nowNanos));
-  }
-
-  private void openWindows(long nowNanos) {
-    boolean besideLookups = nowNanos < lookupsUntilNanos;
-    boolean pressed = nowNanos < pressedUntilNanos;
-    long idleNanos = latency.idleNanos();
-    lane(Priority.LOOKUP).open(besideLookups, pressed, 1, idleNanos);
-    lane(Priority.QUERY).open(besideLookups, pressed, latency.headroom(), idleNanos);
-    lane(Priority.DURABILITY).open(besideLookups, pressed, 1, idleNanos);
-    openYielding(lane(Priority.BACKGROUND), backgroundShare, BACKGROUND_FLOORS, pressed);
-    openYielding(lane(Priority.SPARE), spareShare, SPARE_FLOORS, pressed);
-  }
-
-  private void openYielding(Lane lane, Share share, int mostAddedFloors, boolean pressed) {
-    double scale = 1 + mostAddedFloors * share.get(lane.queued() > 0, nowNanos());
-    // A burst of misses must not slow the fill that ends them, but queries that are refused do.
-    boolean sheds = lane(Priority.QUERY).isOverloaded(nowNanos());
-    lane.open(isShared(), pressed, sheds ? 1 : scale, latency.idleNanos());
-    lane.allowInFlight(isShared() ? restart.requests(nowNanos()) : Integer.MAX_VALUE);
-  }
-
-  private void planEndOfRest(long restNanos) {
-    if (restNanos > 0 && !isResting) {
-      isResting = true;
-      loop.schedule(
-          restNanos,
-          () -> {
-            isResting = false;
-            plan();
-          });
-    }
   }
 
   private @Nullable Lane nextLane(long nowNanos) {

@@ -163,8 +163,6 @@ final class Fetch extends Transfer {
     CompletableFuture<byte[]> request = reads.store.get(name, offset, sizeBytes, urgency);
     if (sizeBytes <= SMALL_BYTES) {
       reads.time(request);
-    } else if (lane.priority.yields()) {
-      reads.probeIfDue(name, offset, urgency);
     }
     request.whenCompleteAsync(
         (bytes, failure) -> answered(bytes, failure, sentNanos), reads.dispatcher.loop);

@@ -26,10 +26,7 @@ final class Hedging {
   /** Beyond this, lookups are the load rather than the exception, and copies would only queue. */
   private static final int MAX_TIED_IN_FLIGHT = 96;
 
-  /**
-   * Behind this queue, no copy brings a lookup in on time. Background work has given way long
-   * before, so what fills it is queries, and their hedges.
-   */
+  /** Behind this queue, no copy brings a lookup in on time. */
   private static final long FULL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private static final int STEPS_TO_ALL = 100;
@@ -40,21 +37,21 @@ final class Hedging {
   private double saved;
 
   Hedging(StoreQueue queue) {
-    share = new Share(queue, FULL_NANOS, STEPS_TO_ALL, 1);
+    share = new Share(queue, FULL_NANOS, STEPS_TO_ALL);
   }
 
   /** Steps up and down in the ratio that balances at the quantile. */
   void observe(long latencyNanos, long nowNanos) {
     double step = latencyNanos > delayNanos ? QUANTILE : QUANTILE - 1;
     delayNanos = Math.max(MIN_DELAY_NANOS, delayNanos * (1 + STEP * step));
-    saved = Math.min(MAX_SAVED, saved + EARNED_PER_READ * share.get(true, nowNanos));
+    saved = Math.min(MAX_SAVED, saved + EARNED_PER_READ * share.get(nowNanos));
   }
 
   int copiesOfLookup(int lookupsInFlight, long nowNanos) {
     if (delayNanos <= TIE_ABOVE_NANOS || lookupsInFlight > MAX_TIED_IN_FLIGHT) {
       return 1;
     }
-    copiesDue = copiesDue % 1 + (TIED_COPIES - 1) * share.get(true, nowNanos);
+    copiesDue = copiesDue % 1 + (TIED_COPIES - 1) * share.get(nowNanos);
     return 1 + (int) copiesDue;
   }
 

@@ -34,8 +34,6 @@ final class Lane {
   private long queueEmptyAtNanos;
   private int inFlight;
   private long inFlightBytes;
-  private long nanosPerWindow;
-  private long nextStartNanos;
 
   /** Bytes sent, divided by the weight: under a fixed budget, the lane with the least goes next. */
   long weightedBytes;
@@ -61,9 +59,7 @@ final class Lane {
   static Lane of(Priority priority) {
     Opening lookups = new Opening(512, 1.5);
     Opening durability = new Opening(256, 0.75);
-    // One block of the disk cache, and a job's small requests beside it.
-    Opening background = new Opening(384, 0);
-    Opening spare = new Opening(32, 0);
+    Opening background = new Opening(64, 0.5);
     return switch (priority) {
       case LOOKUP -> new Lane(priority, lookups, lookups, lookups, 1024, 64);
       case QUERY ->
@@ -76,7 +72,6 @@ final class Lane {
               16);
       case DURABILITY -> new Lane(priority, new Opening(256, 8), durability, durability, 64, 4);
       case BACKGROUND -> new Lane(priority, new Opening(64, 4), background, background, 16, 1);
-      case SPARE -> new Lane(priority, new Opening(64, 4), spare, spare, 16, 1);
     };
   }
 
@@ -133,14 +128,13 @@ final class Lane {
    * A long target opens the window quickly, but it fills the store's queue, and so becomes
    * everyone's latency. One just under the idle latency leaves that queue with less than the floor.
    */
-  void open(boolean isShared, boolean isPressed, double headroom, long idleNanos) {
-    Opening opening = isPressed ? pressed : isShared ? shared : easy;
-    double scale = isPressed || isShared ? headroom : 1;
+  void open(boolean besideLookups, boolean isPressed, StoreLatency latency) {
+    Opening opening = isPressed ? pressed : besideLookups ? shared : easy;
+    double scale =
+        (isPressed || besideLookups) && priority == Priority.QUERY ? latency.headroom() : 1;
     window.set(
         (long) (scale * (opening.floorKib << 10)),
-        (long) (opening.roundTrips * (double) idleNanos));
-    // A block in flight from every node would fill a store, so this window may be less than one.
-    nanosPerWindow = priority == Priority.SPARE && (isPressed || isShared) ? idleNanos : 0;
+        (long) (opening.roundTrips * (double) latency.idleNanos()));
   }
 
   void allowInFlight(int requests) {
@@ -159,25 +153,18 @@ final class Lane {
    * One transfer may always start, so background work would take a larger share by joining reads.
    */
   boolean mayGrowTo(long sizeBytes, long nowNanos) {
-    return !priority.yields() || sizeBytes <= window.sizeBytes(nowNanos);
+    return priority != Priority.BACKGROUND || sizeBytes <= window.sizeBytes(nowNanos);
   }
 
   boolean canStart(long nowNanos) {
     return !queue.isEmpty()
-        && nowNanos >= nextStartNanos
         && inFlight < Math.min(maxInFlight, allowedInFlight)
-        && (inFlight == 0 || window.admits(inFlightBytes, queue.next().sizeBytes, nowNanos));
-  }
-
-  /** How long its first transfer must wait for the lane's pace alone. */
-  long restNanos(long nowNanos) {
-    return queue.isEmpty() ? 0 : Math.max(0, nextStartNanos - nowNanos);
+        && inFlightBytes < window.sizeBytes(nowNanos);
   }
 
   /** Gives the first transfer a place in the window. */
-  Transfer takeNext(long nowNanos) {
+  Transfer takeNext() {
     Transfer next = queue.remove();
-    nextStartNanos = nowNanos + nanosPerWindow * next.sizeBytes / window.sizeBytes(nowNanos);
     queue.charge(next.team, next.sizeBytes);
     queuedBytes -= next.sizeBytes;
     inFlight++;

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
-import keystone.blob.Urgency;
 
 /** Every {@link Fetch} that is queued or in flight, by object. For the scheduler's loop. */
 final class Reads {
@@ -18,8 +17,6 @@ final class Reads {
   /** Only an object's latest fetches are candidates to join, which bounds the cost of a read. */
   private static final int MAX_CANDIDATES = 256;
 
-  private static final long PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
   final BlobStore store;
   final Dispatcher dispatcher;
   final BlobCounts counts;
@@ -27,7 +24,6 @@ final class Reads {
   final Hedging hedging;
   private final Map<String, List<Fetch>> byObject = new LinkedHashMap<>();
   private final boolean failTogether;
-  private long probeAtNanos;
   private boolean checking;
   private boolean failing;
   private long failingSinceNanos;
@@ -76,7 +72,6 @@ final class Reads {
   /** Learns of the store's queue from a small read that has just been sent. */
   void time(CompletableFuture<byte[]> request) {
     long sentNanos = dispatcher.nowNanos();
-    probeAtNanos = sentNanos + PROBE_GAP_NANOS;
     StoreQueue.Group group = dispatcher.queue.send();
     request.whenCompleteAsync(
         (_, failure) -> {
@@ -87,17 +82,6 @@ final class Reads {
           }
         },
         dispatcher.loop);
-  }
-
-  /**
-   * A large read's time does not tell a queue from a narrow link. So where small reads are rare, it
-   * has one of a single byte beside it.
-   */
-  void probeIfDue(String name, long offset, Urgency urgency) {
-    if (dispatcher.isShared() && dispatcher.nowNanos() >= probeAtNanos) {
-      counts.gets.increment();
-      time(store.get(name, offset, 1, urgency));
-    }
   }
 
   void noteAnswer() {

@@ -16,24 +16,21 @@ final class Share {
   private final StoreQueue queue;
   private final long mostQueueNanos;
   private final double step;
-  private double share;
+  private double share = 1;
   private long seenNews;
   private long nextStepNanos;
 
-  Share(StoreQueue queue, long mostQueueNanos, int steps, double first) {
+  Share(StoreQueue queue, long mostQueueNanos, int steps) {
     this.queue = queue;
     this.mostQueueNanos = mostQueueNanos;
     step = 1.0 / steps;
-    share = first;
   }
 
-  /** A share that is not being used up has not been tried, so it does not rise. */
-  double get(boolean isUsedUp, long nowNanos) {
+  double get(long nowNanos) {
     if (queue.news() != seenNews && nowNanos >= nextStepNanos) {
       seenNews = queue.news();
       nextStepNanos = nowNanos + STEP_NANOS;
-      share =
-          queue.nanos() > mostQueueNanos ? share * CUT : Math.min(1, share + (isUsedUp ? step : 0));
+      share = queue.nanos() > mostQueueNanos ? share * CUT : Math.min(1, share + step);
     }
     return share;
   }

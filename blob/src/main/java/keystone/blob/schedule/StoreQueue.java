@@ -17,7 +17,7 @@ final class StoreQueue {
   private static final long MOST_NANOS = MILLISECONDS.toNanos(60);
 
   /** Chance alone makes the quickest of a group half this late. */
-  static final long SHORT_NANOS = MILLISECONDS.toNanos(7);
+  private static final long SHORT_NANOS = MILLISECONDS.toNanos(7);
 
   /**
    * A queue that was long for two thirds of this time, though all gave way, is the store's new

@@ -31,14 +31,9 @@ final class Window {
     return floorBytes + (long) deliveredBytes;
   }
 
-  /** One without a target is only its floor, which a large transfer must not overshoot. */
-  boolean admits(long inFlightBytes, int addedBytes, long nowNanos) {
-    return inFlightBytes + (targetNanos == 0 ? addedBytes : 1) <= sizeBytes(nowNanos);
-  }
-
   void delivered(long bytes, long nowNanos) {
     fade(nowNanos);
-    deliveredBytes += targetNanos > 0 ? bytes : 0;
+    deliveredBytes += bytes;
   }
 
   private void fade(long nowNanos) {

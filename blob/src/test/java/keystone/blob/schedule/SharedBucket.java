@@ -33,7 +33,6 @@ final class SharedBucket {
   final List<Long> lookupNanos = new ArrayList<>();
   final List<Long> jobNanos = new ArrayList<>();
   long filledBytes;
-  long spareBytes;
   long addedNanos;
 
   SharedBucket(long bytesPerSecond) {
@@ -57,12 +56,8 @@ final class SharedBucket {
 
   /** As a disk cache does, for ever: two runs of four blocks at a time. */
   void fill(BlobScheduler node) {
-    fill(node, Priority.BACKGROUND);
-  }
-
-  void fill(BlobScheduler node, Priority priority) {
-    fillRun(node, priority);
-    fillRun(node, priority);
+    fillRun(node);
+    fillRun(node);
   }
 
   /** No body crosses the link for so long. */
@@ -74,7 +69,6 @@ final class SharedBucket {
   void measure(int seconds) {
     List.of(lookupNanos, jobNanos).forEach(List::clear);
     filledBytes = 0;
-    spareBytes = 0;
     simulation.runFor(Duration.ofSeconds(seconds));
   }
 
@@ -83,9 +77,9 @@ final class SharedBucket {
         / 1e6;
   }
 
-  private void fillRun(BlobScheduler node, Priority priority) {
+  private void fillRun(BlobScheduler node) {
     String name = "o" + names++;
-    Urgency urgency = new Urgency(priority, Urgency.NO_TIMEOUT, 1);
+    Urgency urgency = new Urgency(Priority.BACKGROUND, Urgency.NO_TIMEOUT, 1);
     var _ =
         CompletableFuture.allOf(
                 IntStream.range(0, 4)
@@ -93,8 +87,7 @@ final class SharedBucket {
                     .toArray(CompletableFuture<?>[]::new))
             .thenRun(() -> {
               filledBytes += 4 * BLOCK;
-              spareBytes += priority == Priority.SPARE ? 4 * BLOCK : 0;
-              fillRun(node, priority);
+              fillRun(node);
             });
   }
 
