@@ -155,3 +155,10 @@ None of these brings writes under 50 ms at 38,400. They wait for trips, the slow
 - The network's own limit in bytes, and any floor above 38,400 a second.
 - A first floor lost 3 of its 48 senders to a mistake in our script, and was repeated. Its p99 was 39 ms. The generators and all proxies but one were given up as the audit began, which probably cost it 35 s.
 - `--sweep` is of no use for such steps, since it stops once 2% of the requests are over 50 ms. Each step was a run of its own, with 6 to 9 s of warm-up.
+
+## After the changes
+
+Since that run, a node hands over the reads for which its core loop has no time, reads that are turned away wait in line, and the proxies' admission is new. [On 18 machines](peak.md) the results were mixed.
+
+1. Where does the time go now, in the same shape with twice the generators?
+2. Is a node's queue gone from the slow reads, and at which rate do refusals begin?
