@@ -124,5 +124,5 @@ On [18 machines](peak.md) with crowded hosts, two of four runs at 43,200 a secon
 those whole on disk fell from 288 to 133, and were 194 a minute later. In 0.4.0 they were back within 10 s. Our reading is a loop. Cold copies make queries read the bucket, the queue that those make holds back the fills, and so the copies
 stay cold. A host's stalls may also pass for a queue. The model had neither: its lookups did not depend on its fills.
 
-The windows had shown no gain in the main job, so they went before that cause was proven. `SharedBucketTest.aFillKeepsItsPaceWhenTheStoreBecomesSlower` fails with them. A next attempt should let a fill yield only to
+The windows had shown no gain in the main job, so they went before that cause was proven. It is at most a part of it: without them those machines refused 6,375, and their copies still stayed cold. `SharedBucketTest.aFillKeepsItsPaceWhenTheStoreBecomesSlower` fails with them. A next attempt should let a fill yield only to
 queries that it would not end.

@@ -90,3 +90,7 @@ In the last, only each fault's first second passed 100 ms, and one after the res
 - **A restart shares the cores here.** The new process took 1.4 to 1.9 of them for 8 s, when six of eight were in use. It is also waited for as soon as it has caught up, and was benched again after four of five restarts.
 - **A benching still moves reads to colder copies.** On 18 machines at 28,000 a second, one run with the first three changes, and the nodes' own to their core loop, refused nothing through a node's loss and return,
   or a lost zone, whose worst second was 130 ms. That zone did not have the leader, as the earlier one had. At 100,000, seven benchings in 3 s still filled the bucket, and 12,641 requests were refused.
+
+## A variant that is no longer caught
+
+The broken variant P10j, in which a busy node is as slow to complain of a benched one, passes `BusyNodesTest` now that short stalls count together (P10k). So that rule has no test of its own, and may be needless.
