@@ -12,7 +12,7 @@ The shape is 18 storage machines in three zones, 14 proxies and 3 members of 4 c
 
 ## The answers in short
 
-**Of the three targets, one was met on some hosts, and two were missed.** The last code, d3c65f5c, did not run in this shape. *The variant* below is the nearest to it.
+**All three targets were missed.** On the quieter hosts 43,200 a second were served with no refusal, but not within the limits on latency. The last code, d3c65f5c, ran only [at full size](where-the-time-goes.md#after-the-changes). *The variant* below is the nearest to it.
 
 | | Target | 0.4.0 | The new code |
 |---|---|---|---|
@@ -20,7 +20,7 @@ The shape is 18 storage machines in three zones, 14 proxies and 3 members of 4 c
 | 28,000 through three faults | No refusal | 42,726 on quiet hosts, and 136,530 on crowded ones | 80,783, and with the variant 184,695 and 276,445 |
 | 125,000, on the same machines | 95% of the peak is served, and 99% of requests end within 250 ms | 64,729 served, and half end within 1.6 s | 71,927 served, half end within 1.0 s, and 99% within 5.7 s |
 
-A node's queue is gone from the usual slow read, and where the new code refuses nothing its p99 is a third to a quarter of 0.4.0's. But its nodes use a fifth more CPU or over, and **on crowded hosts it falls into
+A node's queue is gone from the usual slow read, and on the quieter machines the p99 at 43,200 fell from 424 ms to 92 and 135. But the nodes use 5 to 40% more CPU at that rate, and **on crowded hosts the new code falls into
 the loop of benchings and cold copies more deeply than 0.4.0.** The hosts matter more than the release: on quiet ones, the old design served 60,000 a second with no refusal.
 
 ## The method

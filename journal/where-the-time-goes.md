@@ -162,3 +162,77 @@ Since that run, a node hands over the reads for which its core loop has no time,
 
 1. Where does the time go now, in the same shape with twice the generators?
 2. Is a node's queue gone from the slow reads, and at which rate do refusals begin?
+
+One cluster ran d3c65f5c with the seed 52817 and 12 generators, for 31 minutes and 391 core-hours. No fault was injected, and **the audit was left out** for lack of time. Every figure is from a single run, on other hosts than
+0.4.0's, so the latencies cannot be compared directly. No answer was wrong in 16.2 million.
+
+The floor at 38,400 had a p50 of 17 ms and a p99 of 70 before the load, and 19 and 69 at the end. Both times 8% of the storage machines' time was stolen, and nearly 60% on the worst. So the limits are 90 ms for traversals and 111 for writes.
+**Neither held, and nor did 50 ms:** the p99s were 103 and 164.
+
+The columns and the limits are counted as above.
+
+| Phase | Took | The limit | Half, 90%, last machine | Computing | Sending | Disk | Stolen | Idle | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A start | 10.8 s | 1.3 s | 10.5, 10.5, 10.8 s | 13 | 12 | 0 | 3 | 72 | The last node to register | **Waiting for others.** Nine in ten had registered by 3.4 s, and the last at 7.7 |
+| The load | 209 s | 94 s | 138, 154, 193 s | 45 | 6 | 0 | 5 | 45 | Each other, and uploads | **Slower machines.** The last three lost 34 to 43% to their hosts (r = 0.7) |
+| Filling the caches | 268 s | 119 s | 218, 240, 264 s | 16 | 13 | 1 | 6 | 64 | The bucket | **Slower machines.** The last two lost 34 and 54%, and read less than the others (r = 0.5) |
+| An index build, the quickest of four | 16.2 s | 1.6 s | 11.5, 12.5, 15.0 s | 19 | 26 | 1 | 8 | 45 | Its own pace | **More work.** The last had 44% more to upload, while three peers were benched |
+| The slowest of the four | 23.6 s | 1.6 s | 11.9, 14.4, 23.1 s | 19 | 26 | 2 | 8 | 45 | The same | **A slower machine.** The last lost 34%, and was benched |
+| A round of about 330 moves, with no load | About 10 s | About 1 s | 2.4, 3.4, 7.4 s | 6 | 7 | 1 | 6 | 80 | The bucket, and the hand-over | Not traced. The last had neither more bytes nor a crowded host. A few earlier moves were still ending |
+| `churn`, 38,400 a second for 100 s | All served | 193,000 a second | See below | 19 | 26 | 1 | 8 | 45 | Trips between machines | Crowded hosts. A core loop's stalls follow its stolen time (r = 0.6) |
+
+In a start, *sending* includes the launcher and the sampler. The limit of `churn` is the nodes' 1,850 µs for a traversal at 115,200 a second, sending included, on their 357 cores that were not stolen. The proxies' 890 µs give 201,000.
+**One move again took far too long, at least 160 s,** while 8,900 others completed in the run's 100 s. The benchmark now reports it. Its cause was not traced.
+
+| At 38,400 a second | The limit, ms | Typical | The slowest 1% | The slowest 0.1% |
+|---|---|---|---|---|
+| A traversal | 17 typical and 70 at p99 | 27 | 103 | 220 |
+| A write | 23 | 49 | 164 | 277 |
+| A cold traversal | 42 | 44 | 237 | 406 |
+
+| Percent of the time inside the proxies | All requests | Reads over 50 ms | Writes over 50 ms |
+|---|---|---|---|
+| Computing, and reading the disk cache | 1 | 1 | 1 |
+| Trips, with the batches that gather | 40 | 53 | 15 |
+| The commit | 23 | | 29 |
+| The first backup, and the slower one | 7, 9 | | 11, 20 |
+| The primary's sync | 5 | | 8 |
+| A stalled thread, in a node or a proxy | 13 | 31 | 15 |
+| Hedges | 2 | 7 | 1 |
+| A node's queue | 0.1 | 0.4 | 0 |
+| The bucket | 0.4 | 4 | 0 |
+
+Each generator had 4,096 connections.
+
+| Offered a second | 38,400 | 76,800 | 115,200 | 150,000 |
+|---|---|---|---|---|
+| Seconds | 100 | 40 | 35 | 25 |
+| Served | All | All | 114,938 | 137,413 |
+| Traversals' p50, p99, ms | 27, 103 | 50, 195 | 69, 1,180 | 639, a miss |
+| Writes' p50, p99 | 49, 164 | 82, 277 | 105, 1,221 | 717, a miss |
+| **Refused by the servers** | 0 | 0 | **861** | **125,762** |
+| Not sent by a generator | 0 | 0 | 0 | 1,205 |
+| Storage: computing, sending, stolen, idle, % | 19, 26, 8, 45 | 23, 30, 9, 36 | 25, 31, 7, 35 | 30, 32, 8, 29 |
+| Proxies: the same | 13, 25, 9, 53 | 20, 28, 7, 46 | 26, 28, 7, 39 | 38, 27, 11, 24 |
+| The median node's core loop: ran, waited for a core | 0.32, 0.11 | 0.33, 0.23 | 0.36, 0.25 | 0.34, 0.31 |
+| Its read loops: the same | 0.02, 0.04 | 0.20, 0.36 | 0.26, 0.45 | 0.38, 0.64 |
+| Slow reads' time in a node's queue, % | 0.4 | 2 | 2 | 8 |
+| In a proxy's stalls | 22 | 19 | 30 | 39 |
+| The bucket, GB/s of 4.4 | 2.1 | 2.5 | 2.5 | 3.3 |
+| Reads hedged, for each traversal | 0.10 | 0.15 | 0.10 | 0.16 |
+| Benchings | 24 | 23 | 28 | 66 |
+| CPU a traversal, all servers, µs | 2,830 | 1,820 | 1,360 | 1,470 |
+| The longest index build, s | 24 | 22 | 21 | 23 |
+
+### The answers
+
+1. **The machines still mostly wait, now for trips and for stalled threads.** The most that was served, 137,000 a second, is 1.4 times under the limit. The most with no refusal, 76,800, is 2.5 times under it, as before.
+   A traversal costs 6 to 12% more CPU, and nodes are benched two to six times as often.
+2. **A node's queue is gone:** at 115,200 it fell from 41% of slow reads' time to 2%, and refusals from 10,680 to 861. No read was refused for want of a copy, at any rate. This bucket has twice the bandwidth for each node, and
+   the loop of benchings and cold copies that [18 machines showed](peak.md#what-stands-in-the-way) did not begin.
+
+**What stands in the way now is a proxy on a crowded host.** Every refusal was a proxy's `queue_wait`. At 115,200 they came from two proxies, in the seconds in which their hosts withheld about half of their time. At 150,000, three
+proxies made three quarters of them, and 39 made none. An overload is still answered late: half of the requests ended within 0.66 s of being due, and 99% within 5 s.
+
+The p99 at 115,200 is probably the generators' doing. It passed 1 s only in the ten seconds in which one or two of them lost half of their time, and the cold stream, which has threads of its own, had a p99 of 479 ms.
+Nothing between 76,800 and 115,200 was offered. The lead passed once, outside the measured seconds.
