@@ -108,7 +108,8 @@ called 885,121 and 939,503 answers wrong, with the new code and with 0.4.0 alike
 1. **A benching makes copies cold, and that gets more nodes benched.** As B lost its zone, eight of the twelve other nodes were benched within 3 s. The nodes that took over asked a bucket that was at its cap, and turned reads away as
    `team_cold_share`. After 1.5 s in line, the proxies refused them as `replica_cold`. The bucket gives each node 23 MB a second, so a zone's windows cannot be fetched in that time. Only a second warm copy would avoid the fetch.
 2. **The new code has more benchings, and its copies warm again more slowly.** We blamed the fills that yield, and they were taken out. But the variant's copies stayed cold on A too, and it did no better through faults, so that is
-   at most a part of the cause. Two other suspects were not tested. Read loops take CPU from the core loop on 4 cores, whose waits for a core rose from 0.14 to 0.19 and more. And a stand-in now loads its window at every benching.
+   at most a part of the cause. Three other suspects were not tested. Read loops take CPU from the core loop on 4 cores, whose waits for a core rose from 0.14 to 0.19 and more. A stand-in now loads its window at every benching.
+   And `Complaints` benches a stalling node sooner, and keeps it benched (P10i), which was tuned on one machine with one such node.
 3. **In an overload the proxies' own cores are full.** At 125,000 they were 8% idle, and stalls of their threads were 36% of slow reads' time and 50% of slow writes'. A request waits in its socket before admission sees it, so
    its refusal comes late. With 65,000 busy connections both builds served far less than the 91,000 to 104,000 that they had served with 25,000 on other machines.
 4. **Writes wait for the network.** At 43,200 on quiet hosts, the commit was 23% of the slow ones' time, the backups 28%, trips 22% and the primary's sync 9%. Sending cost more than computing in both roles.
